@@ -39,6 +39,7 @@ and are not in this repository. `fieldsum example` writes worlds of our own in t
 
 - [One engine for each area, and no locks](one-engine-for-each-area.md)
 - [When a round closes](when-a-round-closes.md)
+- [Whose clock to believe](whose-clock-to-believe.md)
 - [Which late data is worth a revision](which-late-data-is-worth-a-revision.md)
 - [Answering about the past](answering-about-the-past.md)
 - [The service at national size](the-service-at-national-size.md)

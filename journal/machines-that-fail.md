@@ -39,7 +39,7 @@ until the next fault, when the cluster had one working member. The gate now read
 stops it, and says that the disk is full until there is room.
 
 **A fast clock on a worker refuses rounds that have not happened yet.** They are honest refusals and
-are revised when the sums come, but revision 1 is spent. Not fixed: keep clocks set.
+are revised when the sums come, but revision 1 is spent. It was [mended later](whose-clock-to-believe.md).
 
 ## One failure at a time, on loopback
 

@@ -1,10 +1,12 @@
 """Live workers on a real store. The site's clock moves only when a test moves it."""
 
 import asyncio
+import time
 from contextlib import asynccontextmanager, suppress
 
 import pytest
 
+from fieldsum.clock import Clock
 from fieldsum.engine import archive, history, runner
 from fieldsum.engine.archive import newest_rounds, read_snapshots
 from fieldsum.engine.crew import share
@@ -20,6 +22,9 @@ class HandClock:
 
     def __init__(self):
         self.time_s = 0.0
+
+    def told_by(self, unix_s):
+        return self
 
     def now_s(self):
         return self.time_s
@@ -150,6 +155,24 @@ async def test_a_worker_that_wakes_past_a_deadline_reads_the_store_before_giving
             live.clock.time_s = (round_ + 0.99) * ROUND_S
             [answer] = await live.answers("east", round_)
             assert answer.status != "refused"
+
+
+@pytest.mark.parametrize("wrong_rounds", [6, -6])
+async def test_a_worker_whose_clock_goes_wrong_keeps_the_time_of_the_store(
+    live, monkeypatch, wrong_rounds
+):
+    true_unix_s = time.time
+    live.config = live.config.model_copy(update={"clock": Clock(true_unix_s(), 2.1 * ROUND_S)})
+    monkeypatch.setattr(runner, "PATIENCE_S", 0.0)
+    for round_ in range(2):
+        await live.deliver(round_)
+    async with live.worker():
+        await live.answers("all", 1)
+        monkeypatch.setattr(time, "time", lambda: true_unix_s() + wrong_rounds * ROUND_S)
+        await live.play([2])
+        await live.store.queries.save(mean("new", from_round=2))
+        await live.answers("new", 2)
+    assert not await live.store.answers.history("all", 3, 9)
 
 
 async def test_a_question_about_the_past_is_answered_from_stored_sums(live):

@@ -29,6 +29,7 @@ _log = structlog.get_logger()
 class Worker:
     def __init__(self, config: Config, index: int, store: Store, site: Site, plan: Plan) -> None:
         self._config, self._index, self._store = config, index, store
+        self._clock = config.clock.told_by(store.unix_s)
         self._areas = list(plan.areas)
         self._desk = Desk(Catalog(site, plan))
         self._runners: dict[int, Runner] = {}
@@ -58,7 +59,7 @@ class Worker:
     async def _keep_running(self, area: int) -> None:
         """After any doubt about what the store took, the engine is rebuilt from the store."""
         while True:
-            runner = self._runners[area] = Runner(self._store, self._config.clock, self._desk, area)
+            runner = self._runners[area] = Runner(self._store, self._clock, self._desk, area)
             try:
                 await runner.run()
             except* FieldsumError as trouble:

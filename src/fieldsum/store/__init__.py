@@ -29,6 +29,8 @@ __all__ = ["ConflictError", "Store", "StoreUnavailableError"]
 class Store:
     def __init__(self, link: Link) -> None:
         self.link = link
+        self.unix_s = link.connection.timekeeper.unix_s
+        """The time by most members' clocks."""
         ledger, state, rounds = Log(link, "ledger"), Log(link, "state"), Log(link, "rounds")
         self.queries = Queries(ledger)
         self.orders = OrderBook(ledger)

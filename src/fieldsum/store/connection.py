@@ -12,8 +12,10 @@ import logging
 import os
 import random
 import ssl
+import time
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager, suppress
+from datetime import datetime
 
 import nats.errors
 from nats.aio.client import Client
@@ -21,6 +23,7 @@ from nats.aio.msg import Msg
 from nats.aio.subscription import Subscription
 
 from fieldsum.config import Config, ConfigError, Member
+from fieldsum.store.timekeeping import Timekeeper
 
 Handler = Callable[[Msg], Awaitable[None]]
 FAILURES = (OSError, nats.errors.Error)
@@ -49,6 +52,7 @@ class Connection:
         self._subscriptions: dict[Handler, Subscription] = {}
         self._client: Client | None = None
         self.ready = asyncio.Event()
+        self.timekeeper = Timekeeper()
         self.trouble = "no answer"
         self.changes = 0
         """Messages may have been lost whenever this goes up."""
@@ -142,13 +146,17 @@ class Connection:
 
         async def count(reply: Msg) -> None:
             if reply.data:
-                answered.add(json.loads(reply.data)["server"]["name"])
+                server = json.loads(reply.data)["server"]
+                answered.add(server["name"])
+                stamp_s = datetime.fromisoformat(server["time"]).timestamp()
+                asked_ns = int(reply.subject.rpartition(".")[2])
+                self.timekeeper.note(server["name"], stamp_s, asked_ns / 1e9)
 
         inbox = client.new_inbox()
-        await client.subscribe(inbox, cb=count)
+        await client.subscribe(f"{inbox}.*", cb=count)
         missed = 0
         while missed < _MISSED_CALLS and not closed.is_set():
-            await client.publish(*_ROLL_CALL, reply=inbox)
+            await client.publish(*_ROLL_CALL, reply=f"{inbox}.{time.monotonic_ns()}")
             with suppress(TimeoutError):
                 async with asyncio.timeout(_ROLL_CALL_EVERY_S):
                     await closed.wait()
