@@ -107,7 +107,8 @@ class Rig:
 
     def versions(self, round_: int) -> set[int]:
         frames = (d for d in self.deliveries if d.round == round_ and d.payload)
-        return {s.version for d in frames for s in decode_rolls(d.payload, round_)}
+        sections = (s for d in frames for s in decode_rolls(d.payload, round_))
+        return {version for section in sections for version, _ in section.rolls()}
 
     def busiest_over_median(self) -> float:
         """In the worst hour, over the sensors that were up for all of it."""

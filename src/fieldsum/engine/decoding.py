@@ -18,11 +18,10 @@ from fieldsum.planner.plan import Plan
 from fieldsum.protocol.backhaul import Delivery, Orders
 from fieldsum.protocol.bits import MalformedFrameError
 from fieldsum.protocol.recipe import (
-    TALLIES,
     Recipe,
     is_exact,
     rounded_twin,
-    sum_key,
+    tally_key,
     terms,
     zone_of,
 )
@@ -34,6 +33,8 @@ log = structlog.get_logger()
 
 Terms = list[tuple[int, int]]
 """The (sensor, coefficient) of one sum."""
+Rolls = list[tuple[Recipe, list[int]]]
+"""Each recipe of a section, and the seats that followed it."""
 
 CROWDED = 1.4
 """A frame that speaks for this many times its largest branch."""
@@ -98,13 +99,15 @@ def decode(
         if only_round not in (None, section.round):
             continue
         try:
-            branch, recipe = _find_recipe(plan, orders, section)
-            seats = _seats(section, branch)
-            sensors = [branch.sensors[seat] for seat in seats]
+            branch = _find_branch(plan, orders, section)
+            rolls = [
+                (_find_recipe(orders, branch, version, section.round), _seats(roll))
+                for version, roll in section.rolls()
+            ]
+            sensors = [branch.sensors[seat] for _, seats in rolls for seat in seats]
             if not counted[section.round].isdisjoint(sensors):
                 continue
-            roll = list(zip(seats, sensors, strict=True))
-            decoded = _decode_section(channels, plan.air.seed, branch, recipe, section, roll)
+            decoded = _decode_section(channels, plan.air.seed, branch, section, rolls)
         except MalformedFrameError as error:
             log.warning("sums not believed", round=section.round, why=str(error))
             continue
@@ -143,75 +146,102 @@ def _sections(deliveries: Iterable[Delivery]) -> Iterator[tuple[int, Section]]:
                 log.warning("frame dropped", sender=delivery.sender, why=str(error))
 
 
-def _find_recipe(plan: Plan, orders: Orders, section: Section) -> tuple[Branch, Recipe]:
+def _find_branch(plan: Plan, orders: Orders, section: Section) -> Branch:
     branch = plan.branches.get(section.branch)
     if branch is None or branch.area != orders.area:
         raise MalformedFrameError(f"area {orders.area} has no branch {section.branch}")
-    if section.version == 0:
-        return branch, branch.recipe
-    for recipe in orders.recipes:
-        if (recipe.branch, recipe.version) == (section.branch, section.version) and (
-            recipe.from_round <= section.round < recipe.until_round
-        ):
-            return branch, recipe
-    raise MalformedFrameError(f"branch {section.branch} had no recipe {section.version} then")
-
-
-def _seats(section: Section, branch: Branch) -> list[int]:
     if section.roll >> len(branch.sensors):
         raise MalformedFrameError(f"branch {branch.number} has only {len(branch.sensors)} seats")
-    return [seat for seat, bit in enumerate(reversed(f"{section.roll:b}")) if bit == "1"]
+    return branch
+
+
+def _find_recipe(orders: Orders, branch: Branch, version: int, round_: int) -> Recipe:
+    if version == 0:
+        return branch.recipe
+    for recipe in orders.recipes:
+        if (recipe.branch, recipe.version) == (branch.number, version) and (
+            recipe.from_round <= round_ < recipe.until_round
+        ):
+            return recipe
+    raise MalformedFrameError(f"branch {branch.number} had no recipe {version} then")
+
+
+def _seats(roll: int) -> list[int]:
+    return [seat for seat, bit in enumerate(reversed(f"{roll:b}")) if bit == "1"]
 
 
 def _decode_section(
-    channels: list[Channel],
-    seed: int,
-    branch: Branch,
-    recipe: Recipe,
-    section: Section,
-    roll: list[tuple[int, int]],
+    channels: list[Channel], seed: int, branch: Branch, section: Section, rolls: Rolls
 ) -> list[_Rows]:
     sums, decoded = dict(section.sums), []
     for number, channel in enumerate(channels):
-        rows, zones, read = _Rows(), branch.zones[number], []
-        expected: dict[int, Terms] = defaultdict(list)
-        for seat, sensor in roll:
-            zone = zones[seat]
-            if zone is None:
-                continue
-            if recipe.rests(number, seat, section.round, branch.samples_every[number][seat]):
-                rows.resting.append(sensor)
-            elif (seat, number) in section.unread:
-                rows.failed.append(sensor)
-            else:
-                read.append((seat, sensor))
-                for key, coefficient in terms(recipe, seed, section.round, seat, number, zone):
-                    expected[key].append((sensor, coefficient))
-        centre = channel.min + recipe.mixes[number].centre * channel.step
+        rows = _Rows()
+        read = [
+            (recipe, _readers(rows, branch, recipe, section, number, seats))
+            for recipe, seats in rolls
+        ]
         shift = branch.recipe.mixes[number].shift
-        for key, row in expected.items():
+        for key, (row, centres) in _expected_sums(seed, branch, section, number, read).items():
             if total := _take_sum(sums, key, shift, section.shed):
-                offset = centre * sum(coefficient for _, coefficient in row)
-                zone_number = zone_of(key) if is_exact(key) else _NO_ZONE
-                rows.add(
-                    row,
-                    branch.number << 16 | zone_number,
-                    total[0] * channel.step + offset,
-                    total[1] * channel.step,
-                )
-        for index, tally in enumerate(recipe.tallies):
-            if tally.channel == number:
-                row = [(sensor, 1) for seat, sensor in read if tally.counts(seat)]
-                count = sums.pop(sum_key(TALLIES, 0, index), 0)
-                if not 0 <= count <= len(row):
-                    raise MalformedFrameError(f"{count} of {len(row)} sensors over a threshold")
-                if row:
-                    threshold = channel.min + tally.threshold * channel.step
-                    rows.add(row, branch.number << 16 | _NO_ZONE, count, threshold=threshold)
+                offset = channel.min * sum(coefficient for _, coefficient in row)
+                zone = branch.number << 16 | (zone_of(key) if is_exact(key) else _NO_ZONE)
+                value = offset + (total[0] + centres) * channel.step
+                rows.add(row, zone, value, total[1] * channel.step)
+        for (key, steps), row in _expected_tallies(branch, number, read).items():
+            count, threshold = sums.pop(key, 0), channel.min + steps * channel.step
+            if not 0 <= count <= len(row):
+                raise MalformedFrameError(f"{count} of {len(row)} sensors over a threshold")
+            if row:
+                rows.add(row, branch.number << 16 | _NO_ZONE, count, threshold=threshold)
         decoded.append(rows)
     if sums:
         raise MalformedFrameError(f"branch {branch.number} sent sums that no sensor joins")
     return decoded
+
+
+def _readers(
+    rows: _Rows, branch: Branch, recipe: Recipe, section: Section, channel: int, seats: list[int]
+) -> list[int]:
+    """The seats that read this channel. Those that have the probe and did not go into `rows`."""
+    zones, every, read = branch.zones[channel], branch.samples_every[channel], []
+    for seat in seats:
+        if zones[seat] is None:
+            continue
+        if recipe.rests(channel, seat, section.round, every[seat]):
+            rows.resting.append(branch.sensors[seat])
+        elif (seat, channel) in section.unread:
+            rows.failed.append(branch.sensors[seat])
+        else:
+            read.append(seat)
+    return read
+
+
+def _expected_sums(
+    seed: int, branch: Branch, section: Section, channel: int, read: Rolls
+) -> dict[int, tuple[Terms, int]]:
+    """By key: the terms, and what their sensors took off as the centre, in steps."""
+    rows: dict[int, Terms] = defaultdict(list)
+    centres: dict[int, int] = defaultdict(int)
+    for recipe, seats in read:
+        centre = recipe.mixes[channel].centre
+        for seat in seats:
+            zone = branch.zones[channel][seat]
+            assert zone is not None
+            for key, coefficient in terms(recipe, seed, section.round, seat, channel, zone):
+                rows[key].append((branch.sensors[seat], coefficient))
+                centres[key] += coefficient * centre
+    return {key: (row, centres[key]) for key, row in rows.items()}
+
+
+def _expected_tallies(branch: Branch, channel: int, read: Rolls) -> dict[tuple[int, int], Terms]:
+    """By key and threshold."""
+    rows: dict[tuple[int, int], Terms] = defaultdict(list)
+    for recipe, seats in read:
+        for number, tally in enumerate(recipe.tallies):
+            if tally.channel == channel:
+                row = rows[tally_key(recipe, branch.recipe, number), tally.threshold]
+                row += [(branch.sensors[seat], 1) for seat in seats if tally.counts(seat)]
+    return rows
 
 
 def _take_sum(sums: dict[int, int], key: int, shift: int, shed: bool) -> tuple[int, int] | None:

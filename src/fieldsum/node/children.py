@@ -48,7 +48,7 @@ class Child:
     owed: int = 0
     """How many copies of a notice it is due, whatever its recipes."""
     versions: list[tuple[int, int]] = field(default_factory=list)
-    """The (branch, recipe version) of each section in its last frame, its own first."""
+    """Each branch in its last frame, its own first, and the recipe that it shows for it."""
     told_round: int = -RETELL_ROUNDS
 
     def is_unproven(self) -> bool:
@@ -79,7 +79,10 @@ class Children:
         fresh = [section for section in sections if section.round == frame.round]
         child.heard_round, child.silent = frame.round, 0
         child.weight = max(sum([section.weight for section in fresh]), 3 * child.weight // 4)
-        child.versions = [(section.branch, section.version) for section in fresh]
+        versions: dict[int, int] = {}
+        for section in fresh:
+            versions.setdefault(section.branch, section.version)
+        child.versions = list(versions.items())
         child.steady = bool(frame.flags & frames.STEADY)
 
     def note_silent(self, child: Child, round_: int) -> None:

@@ -9,14 +9,13 @@ from fieldsum.protocol.frames import SUMS_OVERHEAD
 from fieldsum.protocol.hardware import Board
 from fieldsum.protocol.plan import Air, Part
 from fieldsum.protocol.recipe import (
-    TALLIES,
     Recipe,
     channel_of,
     draw,
     is_exact,
     is_rounded,
     rounded_twin,
-    sum_key,
+    tally_key,
     terms,
     zone_of,
 )
@@ -50,7 +49,7 @@ def take_reading(board: Board, part: Part, recipe: Recipe, seed: int, round_: in
             sums[key] = coefficient * centred
         for number, tally in enumerate(recipe.tallies):
             if tally.channel == channel and tally.counts(seat) and reading > tally.threshold:
-                sums[sum_key(TALLIES, 0, number)] = 1
+                sums[tally_key(recipe, part.recipe, number)] = 1
     return Section(recipe.branch, round_, recipe.version, 1 << seat, frozenset(unread), sums=sums)
 
 

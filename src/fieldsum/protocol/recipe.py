@@ -95,6 +95,12 @@ def sum_key(family: int, zone: int, piece: int) -> int:
     return family << 16 | zone << 8 | piece
 
 
+def tally_key(recipe: Recipe, installed: Recipe, number: int) -> int:
+    """Sums of different recipes are added, so a tally that a lease brings bears its version."""
+    is_installed = recipe.tallies[number : number + 1] == installed.tallies[number : number + 1]
+    return sum_key(TALLIES, 0 if is_installed else recipe.version, number)
+
+
 def channel_of(key: int) -> int:
     """Of any sum but a tally."""
     return ((key >> 16) - 1) // 3

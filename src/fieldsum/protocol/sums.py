@@ -17,16 +17,15 @@ from fieldsum.protocol.recipe import VERSIONS, is_rounded, sum_key, zone_of
 MAX_AGE = 8
 """For how many rounds stranded sums are still worth carrying."""
 
-_VERSION_BITS = (VERSIONS - 1).bit_length()
-
 
 @dataclass(slots=True)
 class Section:
-    """Sums of one branch and round, made with one recipe."""
+    """Sums of one branch and round."""
 
     branch: int
     round: int
     version: int
+    """Of the recipe that its first sensor followed, and all but the `others`."""
     roll: int
     """The seats whose readings are in the sums."""
     unread: frozenset[tuple[int, int]] = frozenset()
@@ -34,6 +33,9 @@ class Section:
     shed: bool = False
     """Some rounded sums were left out, to fit a frame. Nothing in it is rounded again."""
     sums: dict[int, int] = field(default_factory=dict)
+    others: tuple[tuple[int, int], ...] = ()
+    """Each other version, and the seats on the roll that followed it. An order takes some rounds to
+    reach everyone, and sums kept apart meanwhile would double every frame above."""
 
     @property
     def weight(self) -> int:
@@ -41,6 +43,13 @@ class Section:
 
     def holds(self, place: Place) -> bool:
         return self.branch == place.branch and bool(self.roll >> place.seat & 1)
+
+    def rolls(self) -> list[tuple[int, int]]:
+        """Each version, and its seats."""
+        first = self.roll
+        for _, seats in self.others:
+            first &= ~seats
+        return [(self.version, first), *self.others]
 
 
 def disjoint(sections: Iterable[Section]) -> list[Section]:
@@ -70,7 +79,7 @@ def add_sections(sections: Iterable[Section]) -> list[Section]:
 def _can_add(a: Section, b: Section) -> bool:
     """Two roundings of one sum would double its slack. And a rounded sum that joined a section
     which had shed its namesake would pass for the whole."""
-    if (a.branch, a.round, a.version) != (b.branch, b.round, b.version) or a.roll & b.roll:
+    if a.branch != b.branch or a.round != b.round or a.roll & b.roll:
         return False
     for one, other in ((a, b), (b, a)):
         if one.shed and (other.shed or any(is_rounded(key) for key in other.sums)):
@@ -82,9 +91,15 @@ def _add(a: Section, b: Section) -> Section:
     sums = a.sums.copy()
     for key, value in b.sums.items():
         sums[key] = sums.get(key, 0) + value
-    return Section(
-        a.branch, a.round, a.version, a.roll | b.roll, a.unread | b.unread, a.shed or b.shed, sums
-    )
+    others = a.others
+    if b.others or b.version != a.version:
+        rolls = dict(others)
+        for version, seats in b.rolls():
+            if version != a.version:
+                rolls[version] = rolls.get(version, 0) | seats
+        others = tuple(rolls.items())
+    roll, unread, shed = a.roll | b.roll, a.unread | b.unread, a.shed or b.shed
+    return Section(a.branch, a.round, a.version, roll, unread, shed, sums, others)
 
 
 def encode_sections(sections: Sequence[Section], round_: int) -> bytes:
@@ -94,10 +109,7 @@ def encode_sections(sections: Sequence[Section], round_: int) -> bytes:
     for section in sections:
         bits.number(section.branch, 6)
         bits.number(round_ - section.round)
-        bits.fixed(section.version > 0, 1)
-        if section.version:
-            bits.fixed(section.version, _VERSION_BITS)
-        bits.seats(section.roll)
+        _write_roll(bits, section)
     for section in sections:
         bits.fixed(section.shed, 1)
         bits.number(len(section.unread))
@@ -130,9 +142,33 @@ def _read_rolls(bits: BitReader, round_: int) -> list[Section]:
         branch, age = bits.number(6), bits.number()
         if age > min(MAX_AGE, round_):
             raise MalformedFrameError(f"branch {branch} has sums that are {age} rounds old")
-        version = bits.fixed(_VERSION_BITS) if bits.fixed(1) else 0
-        sections.append(Section(branch, round_ - age, version, bits.seats()))
+        sections.append(_read_roll(bits, branch, round_ - age))
     return sections
+
+
+def _write_roll(bits: BitWriter, section: Section) -> None:
+    is_leased = bool(section.version or section.others)
+    bits.fixed(is_leased, 1)
+    if not is_leased:
+        bits.seats(section.roll)
+        return
+    bits.number(len(section.others))
+    for version, seats in section.rolls():
+        bits.number(version, 1)
+        bits.seats(seats)
+
+
+def _read_roll(bits: BitReader, branch: int, round_: int) -> Section:
+    if not bits.fixed(1):
+        return Section(branch, round_, 0, bits.seats())
+    rolls, roll = dict[int, int](), 0
+    for _ in range(bits.number() + 1):
+        version, seats = bits.number(1), bits.seats()
+        if version >= VERSIONS or version in rolls or seats & roll:
+            raise MalformedFrameError(f"branch {branch} repeats a seat, or misnames a recipe")
+        rolls[version], roll = seats, roll | seats
+    (version, _), *others = rolls.items()
+    return Section(branch, round_, version, roll, others=tuple(others))
 
 
 def _write_sums(bits: BitWriter, sums: dict[int, int]) -> None:
