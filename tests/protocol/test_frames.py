@@ -56,6 +56,13 @@ def test_sections_survive_the_wire(sent):
     assert decode_sections(encode_sections(sent, ROUND), ROUND) == sent
 
 
+def test_sections_of_different_recipes_are_added_and_still_say_who_followed_which():
+    key = sum_key(EXACT, 0, 0)
+    apart = [Section(1, 5, v, 1 << seat, sums={key: 3}) for seat, v in enumerate((2, 0, 2, 7))]
+    (added,) = decode_sections(encode_sections(add_sections(apart), 5), 5)
+    assert (added.rolls(), added.sums) == ([(2, 0b101), (0, 0b10), (7, 0b1000)], {key: 12})
+
+
 @given(st.builds(Notice, moves, st.none() | st.builds(Slots, small, small), st.none() | recipes))
 def test_notices_survive_the_wire(notice):
     assert Notice.decode(notice.encode()) == notice

@@ -38,6 +38,7 @@ Rolls = list[tuple[Recipe, list[int]]]
 
 CROWDED = 1.4
 """A frame that speaks for this many times its largest branch."""
+FULL = 0.75
 _NO_ZONE = 0xFFFF
 
 
@@ -121,7 +122,10 @@ def decode(
 
 
 def crowded_branches(plan: Plan, deliveries: Iterable[Delivery]) -> set[int]:
-    """Those whose frame has no room to spare, as when repairs have put two branches on one root."""
+    """Those whose frame has no room to spare, as when repairs have put two branches on one root.
+
+    Sums shed from a frame that arrives with room in it were one relay's bad round, and no more.
+    """
     crowded: set[int] = set()
     for delivery in deliveries:
         fresh = [
@@ -130,7 +134,9 @@ def crowded_branches(plan: Plan, deliveries: Iterable[Delivery]) -> set[int]:
             if s.round == heard and s.branch in plan.branches
         ]
         planned = max((len(plan.branches[section.branch].sensors) for section in fresh), default=0)
-        if sum(s.weight for s in fresh) > CROWDED * planned or any(s.shed for s in fresh):
+        is_full = len(delivery.payload) > FULL * plan.air.max_frame_bytes
+        is_shedding = is_full and any(section.shed for section in fresh)
+        if is_shedding or sum(section.weight for section in fresh) > CROWDED * planned:
             crowded.update(section.branch for section in fresh)
     return crowded
 

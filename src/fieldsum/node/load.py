@@ -80,12 +80,14 @@ class Load:
         all_heard = True
         for watch in gathering.watches.values():
             all_heard &= watch.heard
+            overheard: list[Section] = []
             for ward in watch.wards:
                 if ward.frame and not any(section.holds(ward.place) for section in self._fresh):
                     with suppress(MalformedFrameError):
                         sections = decode_sections(ward.frame.body, gathering.round)
-                        fresh = add_sections(s for s in sections if s.round == gathering.round)
-                        (self._fresh if watch.heard else self._bridged).extend(fresh)
+                        overheard += [s for s in sections if s.round == gathering.round]
+            if overheard:
+                (self._fresh if watch.heard else self._bridged).extend(add_sections(overheard))
         return all_heard
 
     def pack(
