@@ -69,7 +69,7 @@ def add_sections(sections: Iterable[Section]) -> list[Section]:
     for section in sections:
         for index, other in enumerate(added):
             if _can_add(section, other):
-                added[index] = _add(section, other)
+                added[index] = _add(other, section)
                 break
         else:
             added.append(section)
