@@ -11,7 +11,7 @@ import httpx
 from fieldsum.api import service
 from fieldsum.api.feed import Batch, Feed
 from fieldsum.api.server import serve
-from fieldsum.config import Address, Config
+from fieldsum.config import Api, Config
 from fieldsum.ports import free_ports
 from fieldsum.store.answers import Published
 
@@ -38,13 +38,13 @@ def _serve(config: Config) -> None:
 @contextmanager
 def rival_server(config: Config) -> Iterator[Config]:
     """Runs beside the config's own servers. Gives a config that names it alone."""
-    config = config.model_copy(update={"apis": (Address(port=free_ports(1)[0]),)})
+    config = config.model_copy(update={"apis": (Api(port=free_ports(1)[0]),)})
     process = multiprocessing.get_context("spawn").Process(target=_serve, args=[config])
     process.start()
     try:
         while process.is_alive():
             with suppress(httpx.TransportError):
-                httpx.get(f"http://{config.apis[0]}/healthz")
+                httpx.get(f"{config.apis[0].url}/healthz")
                 break
             time.sleep(0.2)
         yield config

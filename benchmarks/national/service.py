@@ -15,7 +15,7 @@ from fieldsum.clock import Clock
 from fieldsum.cluster.install import install_planned
 from fieldsum.cluster.layout import Role, local_store, roles
 from fieldsum.cluster.supervisor import Supervisor
-from fieldsum.config import Address, Base, Config, Limits, save_config
+from fieldsum.config import Api, Base, Config, Limits, save_config
 from fieldsum.planner.codec import decode_plan
 from fieldsum.planner.plan import Plan
 from fieldsum.ports import free_ports
@@ -89,7 +89,7 @@ async def installed(
             workers=workers,
             clock=Clock(time.time()),
             store=local_store(ports, MEMBERS),
-            apis=tuple(Address(port=next(ports)) for _ in range(APIS)),
+            apis=tuple(Api(port=next(ports)) for _ in range(APIS)),
             bases=tuple(Base(id=base, port=next(ports)) for base in recording.tapes),
             limits=Limits(subscribers=SUBSCRIBERS_AN_API),
         )

@@ -23,7 +23,7 @@ from fieldsum.query.contributors import Contributors
 from fieldsum.query.model import Answer
 from fieldsum.store import Store
 from fieldsum.store.backup import back_up, restore_from
-from fieldsum.store.log import Record, token
+from fieldsum.store.log import Log, Record, token
 from fieldsum.store.member.server import server_command
 from fieldsum.store.streams import ROUNDS_A_SUBJECT as DAY
 from tests.store.running import make_config, until
@@ -62,7 +62,8 @@ async def pour(folder: Path, days: int) -> None:
     try:
         async with Store.open(config, 600) as store:
             await store.create_streams(config)
-            cursor = await store.answers.barrier()
+            written = Log(store.link, "answers")
+            cursor = await written.barrier()
             for day in range(days):
                 last = {}
                 for round_ in range(day * DAY, (day + 1) * DAY):
@@ -74,7 +75,7 @@ async def pour(folder: Path, days: int) -> None:
                         subject = f"answers.{name}.{day}"
                         await store.link.connection.publish(subject, data, headers=headers)
                 cursor += 1
-                assert await store.answers.barrier() == cursor
+                assert await written.barrier() == cursor
         with timed("backup"):
             await back_up(config, folder.parent / "backup")
     finally:

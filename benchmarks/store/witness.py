@@ -39,7 +39,7 @@ class Witness:
         self.calls, self.lock = Counter(), threading.Lock()
 
     def client(self) -> Client:
-        urls = [f"http://{api}" for api in self.config.apis]
+        urls = [api.url for api in self.config.apis]
         token = next(token for token, access in self.config.tokens().items() if access == "admin")
         return Client(random.sample(urls, len(urls)), token, patience_s=5)
 

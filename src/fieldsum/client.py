@@ -5,10 +5,12 @@ subscription carries the cursor of the last thing that it received.
 """
 
 import os
+import ssl
 import time
 import uuid
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from datetime import datetime
+from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple, Self
 from urllib.parse import quote
 
@@ -68,20 +70,25 @@ class Change(NamedTuple):
 
 
 class Client:
-    """`urls` and `token` default to FIELDSUM_URL (commas between servers) and FIELDSUM_TOKEN."""
+    """`urls` and `token` default to FIELDSUM_URL (commas between servers) and FIELDSUM_TOKEN.
+
+    `authority`, or FIELDSUM_AUTHORITY, is a certificate to trust in place of the public ones.
+    """
 
     def __init__(
         self,
         urls: str | Sequence[str] | None = None,
         token: str | None = None,
         patience_s: float = 30,
+        authority: str | Path | None = None,
     ) -> None:
         urls = urls or os.environ.get("FIELDSUM_URL") or DEFAULT_URL
         self._urls = [_server(url) for url in (urls.split(",") if isinstance(urls, str) else urls)]
         token = (token or os.environ.get("FIELDSUM_TOKEN", "")).strip()
         if not token or not (token.isascii() and token.isprintable()):
             raise FieldsumError("no usable token: set FIELDSUM_TOKEN (`fieldsum demo` prints one)")
-        self._http = httpx.Client(headers={"Authorization": f"Bearer {token}"})
+        trust = _trust(authority or os.environ.get("FIELDSUM_AUTHORITY"))
+        self._http = httpx.Client(headers={"Authorization": f"Bearer {token}"}, verify=trust)
         self.patience_s = patience_s
 
     def __enter__(self) -> Self:
@@ -231,7 +238,7 @@ class Client:
                     return response
                 problem = _problem(response)
             except httpx.ConnectError as error:
-                failures[url] = f"{error}: is it running, and is FIELDSUM_URL right?"
+                failures[url] = f"{error}: {_advice(error)}"
             except httpx.TransportError as error:
                 failures[url] = str(error) or type(error).__name__
             else:
@@ -255,6 +262,19 @@ def _server(url: str) -> str:
     if parsed.scheme not in ("http", "https") or not parsed.host:
         raise FieldsumError(f"{url!r} is not a URL such as {DEFAULT_URL}")
     return str(parsed.copy_with(fragment=None)).rstrip("/")
+
+
+def _trust(authority: str | Path | None) -> ssl.SSLContext | bool:
+    try:
+        return ssl.create_default_context(cafile=authority) if authority else True
+    except OSError as error:
+        raise FieldsumError(f"{authority} is not a certificate in PEM: {error.strerror}") from None
+
+
+def _advice(error: httpx.ConnectError) -> str:
+    if "CERTIFICATE_VERIFY_FAILED" in str(error):
+        return "if your site signs its own, set FIELDSUM_AUTHORITY to the signer's certificate"
+    return "is it running, and is FIELDSUM_URL right?"
 
 
 def _path(name: str) -> str:

@@ -55,6 +55,16 @@ class Member(Address):
         return [port for port in (self.port, self.peer_port, self.gate_port) if port]
 
 
+class Api(Address):
+    tls: bool = False
+    """Whether it speaks HTTPS, with `api-N.pem` and `api-N.key` from the secrets."""
+
+    @property
+    def url(self) -> str:
+        host = LOOPBACK if self.host == "0.0.0.0" else self.host
+        return f"{'https' if self.tls else 'http'}://{host}:{self.port}"
+
+
 class Base(Address):
     """Where a base listens, on UDP, for its radio."""
 
@@ -117,7 +127,7 @@ class Config(_Section):
     workers: int = Field(default=1, ge=1)
     clock: Clock
     store: StoreConfig
-    apis: tuple[Address, ...] = ()
+    apis: tuple[Api, ...] = ()
     limits: Limits = Limits()
     bases: tuple[Base, ...] = ()
     simulation: Simulation | None = None

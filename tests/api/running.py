@@ -13,7 +13,7 @@ import httpx
 import numpy as np
 
 from fieldsum.clock import Clock
-from fieldsum.config import Address, Config, save_config
+from fieldsum.config import Api, Config, save_config
 from fieldsum.planner.codec import encode_plan
 from fieldsum.planner.install import make_plan
 from fieldsum.ports import free_ports
@@ -38,7 +38,7 @@ def site_config(folder: Path, servers: int = 1, **changes) -> Config:
     """The clock all but stands still, in the middle of round `NOW_ROUND`."""
     write_example("small", folder, sensors=200, rounds=1)
     clock = Clock(time.time(), (NOW_ROUND + 0.5) * load_site(folder / "site").round_s, 1e-3)
-    apis = tuple(Address(port=port) for port in free_ports(servers))
+    apis = tuple(Api(port=port) for port in free_ports(servers))
     return make_config(folder, **{"clock": clock, "apis": apis} | changes)
 
 
@@ -71,7 +71,7 @@ def answer(site: Site, query: Query, round_: int, revision: int = 1, status: str
 class Deployment:
     def __init__(self, config: Config) -> None:
         self.config, self.site = config, load_site(config.site)
-        self.urls = [f"http://{address}" for address in config.apis]
+        self.urls = [api.url for api in config.apis]
         self.tokens = {role: token for token, role in config.tokens().items()}
         self.processes: dict[str, subprocess.Popen] = {}
         self.loop = asyncio.new_event_loop()
@@ -102,7 +102,7 @@ class Deployment:
     def await_health(self, index: int) -> None:
         while self.processes[f"api-{index}"].poll() is None:
             with suppress(httpx.TransportError):
-                if httpx.get(f"{self.urls[index]}/healthz").is_success:
+                if httpx.get(f"{self.urls[index]}/healthz", verify=False).is_success:
                     return
             time.sleep(0.1)
         raise AssertionError(f"API server {index} has exited")

@@ -3,7 +3,10 @@ import hmac
 import json
 import queue
 import signal
+import socket
+import struct
 import threading
+import time
 from dataclasses import replace
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
@@ -15,7 +18,7 @@ from fieldsum.cli import app
 from tests.api.running import MEAN, NOW_ROUND, deployed, site_config
 from tests.store.running import PATIENCE_S
 
-NAMES = ("plain", "signed", "backlog", "pause", "failover")
+NAMES = ("plain", "signed", "rude", "backlog", "pause", "failover")
 QUERIES = {name: replace(MEAN, name=name) for name in NAMES}
 
 
@@ -26,8 +29,15 @@ class Receiver(ThreadingHTTPServer):
         super().__init__(("127.0.0.1", 0), _Handler)
         self.url = f"http://127.0.0.1:{self.server_port}/hook/private"
         self.status = 204
+        self.resets = False
         self.calls = queue.Queue()
         self._taken = {}
+
+    def process_request(self, request, client_address):
+        if not self.resets:
+            return super().process_request(request, client_address)
+        request.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        return request.close()
 
     def next_call(self):
         return self.calls.get(timeout=PATIENCE_S)
@@ -113,6 +123,24 @@ def test_a_call_gives_the_interval_and_is_signed(cluster, receiver):
     signed = f"{headers['webhook-id']}.{headers['webhook-timestamp']}.".encode() + body
     signature = base64.b64encode(hmac.digest(b"hush", signed, "sha256")).decode()
     assert headers["webhook-signature"] == f"v1,{signature}"
+
+
+def test_a_webhook_that_resets_each_connection_stops_no_server(cluster, receiver):
+    """A reset that comes as the connection opens makes httpx raise `AttributeError`."""
+    receiver.resets = True
+    rules = [{"query": "rude", "when": "above", "limit": limit} for limit in range(20)]
+    paths = [f"/v1/alerts/{save(cluster, receiver, **rule).json()['id']}" for rule in rules]
+    cluster.publish(QUERIES["rude"], NOW_ROUND)
+    with cluster.http("write") as http:
+        for path in paths:
+            while not (error := http.get(path).json()["delivery_error"]):
+                assert all(process.poll() is None for process in cluster.processes.values())
+                time.sleep(0.1)
+            assert error.startswith("it could not be reached")
+        receiver.resets = False
+        assert {each["state"] for each in receiver.accepted(len(paths))} == {"firing"}
+        for path in paths:
+            http.delete(path)
 
 
 def test_a_webhook_that_was_down_gets_all_that_it_missed_in_order(cluster, receiver):

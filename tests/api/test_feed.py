@@ -1,14 +1,15 @@
 """The feed in this process, where a test can choose when each subscriber reads."""
 
 import asyncio
-from contextlib import aclosing
+from contextlib import AsyncExitStack, aclosing
 
 import pytest
 
 from fieldsum.api import feed
 from fieldsum.api.server import open_server
+from fieldsum.api.service import Service
 from tests.api.running import GAUGES, MEAN, answer, install, site_config
-from tests.store.running import PATIENCE_S
+from tests.store.running import PATIENCE_S, running_store, until
 
 
 @pytest.fixture
@@ -83,3 +84,16 @@ async def test_subscribing_from_the_latest_neither_skips_nor_repeats(config, sto
         expected = list(range(items[0].answer.round + 1, 21))
         async with aclosing(service.feed.subscribe(cursor, ())) as subscription:
             assert await take(subscription, len(expected)) == expected
+
+
+async def test_a_server_outlasts_a_store_that_is_lost_just_as_it_starts(config):
+    async with AsyncExitStack() as stack:
+        async with running_store(config) as store:
+            await install(config, store, [MEAN])
+            service = await stack.enter_async_context(Service.open(config))
+        service.store.link.patience_s = 0
+        following = asyncio.create_task(service.directory.follow())
+        async with running_store(config) as store:
+            await store.queries.save(GAUGES)
+            await until(lambda: following.done() or GAUGES.name in service.directory.known)
+        assert following.cancel()

@@ -1,7 +1,11 @@
 """Three members, of which one at a time is given a bad disk."""
 
 import asyncio
+import shutil
+import signal
 import subprocess
+from contextlib import asynccontextmanager
+from functools import partial
 from itertools import combinations
 
 import httpx
@@ -12,6 +16,8 @@ from hypothesis import strategies as st
 from fieldsum.config import Config
 from fieldsum.ports import free_ports
 from fieldsum.store import Store, StoreUnavailableError
+from fieldsum.store.connection import OVERSEER, USER
+from fieldsum.store.link import Link
 from fieldsum.store.member import raft_logs
 from fieldsum.store.member.cold_start import latecomer, logs_to_drop
 from fieldsum.store.member.reports import Disk, Report, fetch_report, serve_reports
@@ -36,6 +42,18 @@ async def trio(tmp_path):
             await members.store.create_streams(members.config)
             await publish(members.store, range(20))
             yield members
+
+
+@asynccontextmanager
+async def reaching_only(trio, indexes):
+    members = tuple(trio.config.store.members[index] for index in indexes)
+    settings = trio.config.store.model_copy(update={"members": members})
+    config = trio.config.model_copy(update={"store": settings})
+    store = Store(*[await Link.open(config, PATIENCE_S, user) for user in (USER, OVERSEER)], 3)
+    try:
+        yield store
+    finally:
+        await store.close()
 
 
 async def publish(store, rounds):
@@ -96,6 +114,49 @@ async def test_a_lone_member_neither_writes_nor_reads_and_then_joins_a_cold_star
     trio.start(B, C)
     await publish(trio.store, [20])
     assert await stored_rounds(trio.store) == list(range(21))
+
+
+async def test_a_leader_that_wakes_from_a_pause_is_not_believed(trio, monkeypatch):
+    monkeypatch.setattr("fieldsum.store.connection._MISSED_CALLS", 10**6)  # The reader stays put.
+    link = trio.store.link
+    info = await link.persist(partial(link.manage, "STREAM.INFO.answers"))
+    leader = int(info["cluster"]["leader"].removeprefix("store-"))
+    async with (
+        reaching_only(trio, [leader]) as reader,
+        reaching_only(trio, {A, B, C} - {leader}) as writer,
+    ):
+        before = await reader.answers.barrier()
+        assert await reader.answers.barrier() == before, "reading must write nothing"
+        trio.signal(leader, signal.SIGSTOP)
+        await publish(writer, [20])
+        latest = asyncio.create_task(reader.answers.latest(answer(0).query))
+        await asyncio.sleep(0.1)
+        trio.signal(leader, signal.SIGCONT)
+        assert await latest == answer(20)
+
+
+async def test_a_machine_that_is_gone_for_good_is_replaced_at_another_address(trio, tmp_path):
+    """As docs/operations.md says. Of the living, only B has the last writes."""
+    trio.kill(C)
+    await publish(trio.store, range(20, 40))
+    trio.kill(A, B)
+    lost = Trio(tmp_path / "lost", trio.config.model_copy(update={"data": tmp_path / "lost"}))
+    trio.disk(A).rename(lost.disk(A))
+
+    settings = trio.config.store
+    members = (make_config(tmp_path, members=3).store.members[A], *settings.members[1:])
+    moved = {"store": settings.model_copy(update={"members": members}), "secrets": tmp_path / "new"}
+    shutil.copytree(trio.config.secrets, moved["secrets"])
+    with Trio(tmp_path, with_tls(trio.config.model_copy(update=moved))) as mended:
+        async with Store.open(mended.config, PATIENCE_S) as store:
+            assert await stored_rounds(store) == list(range(40))
+        await until(lambda: on_disk(mended, A) == on_disk(mended, C) == 40)
+        try:
+            lost.start(A)  # It was not dead after all, but its certificate no longer counts.
+            await until(lambda: "waiting for both" in lost.log(A))
+            assert "starting" not in lost.log(A)
+        finally:
+            lost.kill(A)
 
 
 async def test_a_flipped_bit_is_noticed_and_the_member_rebuilt(trio):

@@ -1,13 +1,16 @@
+import asyncio
 import shutil
+from contextlib import suppress
 from types import SimpleNamespace
 
 import pytest
 
 from fieldsum.errors import FieldsumError
+from fieldsum.store import Store
 from fieldsum.store.member.process import run_member
 from fieldsum.store.member.scrub import Scrubber
 from fieldsum.store.member.server import member_folder
-from tests.store.running import answer, running_store
+from tests.store.running import PATIENCE_S, answer, running_store
 
 
 async def test_a_lone_member_will_not_start_on_damaged_answers(config):
@@ -25,3 +28,20 @@ async def test_a_member_says_that_its_disk_is_full(config, monkeypatch):
     monkeypatch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(free=4096))
     with pytest.raises(FieldsumError, match="store-0 is full"):
         await run_member(config, 0)
+
+
+@pytest.mark.parametrize("name", [b"snapshot corrupt", b"out of resources"])
+async def test_a_stranger_cannot_stop_a_member_with_words_for_its_log(config, capfd, name):
+    member, logged = asyncio.create_task(run_member(config, 0)), ""
+    async with Store.open(config, PATIENCE_S) as store:
+        address = config.store.members[0]
+        _, writer = await asyncio.open_connection(address.host, address.port)
+        writer.write(b'CONNECT {"user": "%b", "pass": "a guess"}\r\n' % name)
+        while name.decode() not in logged:
+            await asyncio.sleep(0.05)
+            logged += capfd.readouterr().err
+        writer.close()
+        await store.create_streams(config)
+    assert member.cancel()
+    with suppress(asyncio.CancelledError):
+        await member

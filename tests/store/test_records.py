@@ -9,8 +9,9 @@ import pytest
 from fieldsum.protocol.backhaul import Delivery, Orders
 from fieldsum.store import ConflictError, Store, leases
 from fieldsum.store.queries import NameTakenError
+from fieldsum.store.streams import PERMANENT_STREAMS
 from fieldsum.store.table import PIECE_BYTES
-from tests.store.running import QUERY, answer, make_config, running_store
+from tests.store.running import PATIENCE_S, QUERY, answer, make_config, running_store
 
 
 @pytest.fixture
@@ -78,6 +79,18 @@ async def test_a_late_revision_of_an_old_round_is_a_change_but_not_the_latest(st
     assert [each.answer for each in first.answers + rest.answers] == published
     async with aclosing(store.answers.follow(first.cursor)) as feed:
         assert [await anext(feed), await anext(feed)] == rest.answers
+
+
+async def test_reading_leaves_nothing_in_the_streams_that_are_kept_for_good(store):
+    async def sizes():
+        infos = [await store.link.manage(f"STREAM.INFO.{n}", PATIENCE_S) for n in PERMANENT_STREAMS]
+        return [info["state"]["bytes"] for info in infos]
+
+    await store.answers.publish(answer(1))
+    before = await sizes()
+    assert await store.answers.latest(QUERY.name) == answer(1)
+    assert not await store.queries.all()
+    assert await sizes() == before
 
 
 async def test_deliveries_keep_their_order_and_a_repeat_is_ignored(store):

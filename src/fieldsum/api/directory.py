@@ -1,10 +1,11 @@
 """The saved queries, and how they and their answers look to a client."""
 
-from collections.abc import Iterable
 from contextlib import aclosing
 from datetime import datetime, timedelta
 from difflib import get_close_matches
 from typing import Any
+
+import numpy as np
 
 from fieldsum.api.problems import NotFoundError
 from fieldsum.api.schemas import AnswerRow, Gauge, QueryInfo
@@ -26,21 +27,18 @@ _PLACES = 10
 class Directory:
     def __init__(self, site: Site, store: Store, clock: Clock) -> None:
         self._site, self._store, self._clock = site, store, clock
-        self.known: dict[str, Query] = {}
+        self.known = store.queries.known
         """May be a moment behind the store. Only a query's `until_round` ever changes."""
         self._members: dict[str, Members] = {}
 
     async def follow(self) -> None:
+        """Keep `known` up to date."""
         async with aclosing(self._store.queries.watch()) as updates:
-            async for queries in updates:
-                self.note(queries)
-
-    def note(self, queries: Iterable[Query]) -> None:
-        self.known |= {query.name: query for query in queries}
+            async for _ in updates:
+                pass
 
     async def all(self) -> list[Query]:
-        self.note(queries := await self._store.queries.all())
-        return queries
+        return await self._store.queries.all()
 
     async def get(self, name: str) -> Query:
         """Says that there is no such query only after asking the store."""
@@ -115,7 +113,8 @@ def _interval(prefix: str, query: Query, value: Number, bound: Number) -> dict[s
         if middle is None or half is None:
             return None
         if isinstance(middle, tuple) or isinstance(half, tuple):
-            return [end(*cell, sign) for cell in zip(middle, half, strict=True)]  # type: ignore[arg-type]
+            cells = (np.array(middle, float) + sign * np.array(half, float)).round(_PLACES)
+            return np.where(np.isnan(cells), np.array(None), cells).tolist()
         return max(round(middle + sign * half, _PLACES), least)
 
     ends = {"lower": end(value, bound, -1), "upper": end(value, bound, +1)}

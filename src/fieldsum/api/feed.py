@@ -107,14 +107,12 @@ class Feed:
         """Take in all that was published before this call, or fail."""
         barrier = await self._store.answers.barrier()
         async with self._catching_up:
-            # The record at `barrier` is the barrier itself, so there is no need to read that one.
-            while self.cursor < barrier - 1:
+            while self.cursor < barrier:
                 changes = await self._store.answers.changes(self.cursor, barrier=barrier)
                 for published in changes.answers:
                     if published.cursor > self.cursor:
                         self._take_in(await self._item(published))
                 self.cursor = max(self.cursor, changes.cursor)
-            self.cursor = max(self.cursor, barrier)
         self.trouble = None
 
     async def latest(self, names: Sequence[str] | None) -> Batch:

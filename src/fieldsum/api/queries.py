@@ -26,5 +26,4 @@ async def cancel_query(service: Writer, name: str) -> QueryInfo:
     directory = service.directory
     query = await directory.get(name)
     ended = await service.store.queries.cancel(name, directory.next_round) or query
-    directory.note([ended])
     return directory.info(ended)

@@ -1,7 +1,7 @@
 """Asking: saving a standing query, weighing one first, or putting one to the past."""
 
 import itertools
-from collections.abc import Sequence
+from collections.abc import Container, Mapping, Sequence
 from dataclasses import fields, replace
 from http import HTTPStatus
 from typing import Annotated, Any
@@ -21,7 +21,7 @@ from fieldsum.query.check import check_query
 from fieldsum.query.language import Statement, parse
 from fieldsum.query.model import Query
 from fieldsum.query.render import to_sql
-from fieldsum.store.queries import NameTakenError
+from fieldsum.store.queries import OvertakenError
 
 router = APIRouter(prefix="/v1", tags=["queries"])
 
@@ -122,11 +122,14 @@ async def _ask(service: Service, statement: Statement) -> PastAnswers:
 
 
 async def _explain(service: Service, statement: Statement) -> Explanation:
-    return _explanation(service, await _weigh(service, statement.queries))
+    weighed = await _weigh(service, await service.directory.all(), statement.queries)
+    return _explanation(service, weighed)
 
 
-async def _weigh(service: Service, queries: Sequence[Query]) -> admission.Admission:
-    standing = list(filter(service.directory.is_active, await service.directory.all()))
+async def _weigh(
+    service: Service, saved: Sequence[Query], queries: Sequence[Query]
+) -> admission.Admission:
+    standing = list(filter(service.directory.is_active, saved))
     return await service.compute(
         lambda: admission.explain(service.site, service.plan, standing, queries)
     )
@@ -142,32 +145,37 @@ def _explanation(service: Service, weighed: admission.Admission) -> Explanation:
 
 
 async def _save(service: Service, statement: Statement, key: str | None) -> Saved:
-    """Queries are admitted one at a time, so that each is weighed with those before it."""
+    """Each query is weighed with all those before it.
+
+    On one server they take turns. If another server gets one in first, ours is weighed again.
+    """
     with service.computations.one():
         async with service.admitting:
             while True:
-                if earlier := await _saved_earlier(service, statement, key):
+                # Names before the key, or a repeat saved in between would look like a stranger.
+                saved = {query.name: query for query in await service.directory.all()}
+                if earlier := await _saved_earlier(service, saved, statement, key):
                     return _saved(service, earlier, None)
-                weighed = await _weigh(service, statement.queries)
+                weighed = await _weigh(service, list(saved.values()), statement.queries)
                 if weighed.verdict == "refused":
                     raise RequestError(f"refused: {weighed.reason}")
                 queries = weighed.queries
                 if not statement.is_named:
-                    queries = _with_free_names(service, queries)
+                    queries = _with_free_names(saved, queries)
                 try:
-                    stored = await service.store.queries.save_all(queries, key)
-                except NameTakenError:
+                    stored = await service.store.queries.save_all(queries, key, after=len(saved))
+                except OvertakenError:
                     continue
                 if stored.created:
                     return _saved(service, stored.queries, _explanation(service, weighed))
 
 
-async def _saved_earlier(service: Service, statement: Statement, key: str | None) -> list[Query]:
+async def _saved_earlier(
+    service: Service, saved: Mapping[str, Query], statement: Statement, key: str | None
+) -> list[Query]:
     """A repeat is known by its key, or else by its name. Anything else under either conflicts."""
     directory, asked = service.directory, statement.queries
-    # Names before the key, or a repeat that is saved in between would look like a stranger.
-    await directory.all()
-    earlier = [directory.known[query.name] for query in asked if query.name in directory.known]
+    earlier = [saved[query.name] for query in asked if query.name in saved]
     if key and (keyed := await service.store.queries.saved_with(key)):
         if not _ask_the_same(keyed, asked):
             raise ConflictError(f"that key has saved a different query, {keyed[0].name!r}")
@@ -192,10 +200,9 @@ def _ask_the_same(earlier: Sequence[Query], asked: Sequence[Query]) -> bool:
     )
 
 
-def _with_free_names(service: Service, queries: Sequence[Query]) -> tuple[Query, ...]:
+def _with_free_names(taken: Container[str], queries: Sequence[Query]) -> tuple[Query, ...]:
     suffixes = itertools.chain([""], (f"-{number}" for number in itertools.count(2)))
-    known = service.directory.known
-    free = next(s for s in suffixes if all(query.name + s not in known for query in queries))
+    free = next(s for s in suffixes if all(query.name + s not in taken for query in queries))
     return tuple(replace(query, name=query.name + free) for query in queries)
 
 
@@ -207,7 +214,6 @@ def _check_usable(query: Query) -> None:
 
 
 def _saved(service: Service, queries: list[Query], terms: Explanation | None) -> Saved:
-    service.directory.note(queries)
     return Saved(
         name=queries[0].name,
         created=terms is not None,

@@ -4,6 +4,7 @@ import asyncio
 import gc
 import resource
 import socket
+import ssl
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
 
@@ -14,7 +15,7 @@ from threadpoolctl import threadpool_limits
 from fieldsum.api.app import create_app
 from fieldsum.api.service import Service
 from fieldsum.api.webhooks import keep_alerts
-from fieldsum.config import Config, ConfigError
+from fieldsum.config import Api, Config, ConfigError
 from fieldsum.ports import check_free
 
 _GRACE_S = 2
@@ -23,11 +24,12 @@ _OPEN_FILES = 65_536
 
 
 class Server(uvicorn.Server):
-    def __init__(self, service: Service, host: str, port: int) -> None:
+    def __init__(self, service: Service, address: Api, tls: ssl.SSLContext | None) -> None:
         config = uvicorn.Config(
             create_app(service),
-            host,
-            port,
+            address.interface,
+            address.port,
+            ssl_context_factory=(lambda *_: tls) if tls else None,
             ws="none",
             lifespan="off",
             log_level="warning",
@@ -53,6 +55,7 @@ async def open_server(config: Config, index: int) -> AsyncIterator[Server]:
     if not 0 <= index < len(config.apis):
         raise ConfigError(f"no API server {index}: the config has {len(config.apis)}")
     address = config.apis[index]
+    tls = _certified(config, index) if address.tls else None
     check_free(address.interface, address.port, "the API")
     async with Service.open(config) as service, asyncio.TaskGroup() as tasks:
         duties = (
@@ -62,9 +65,23 @@ async def open_server(config: Config, index: int) -> AsyncIterator[Server]:
             keep_alerts(service),
         )
         running = [tasks.create_task(duty) for duty in duties]
-        yield Server(service, address.interface, address.port)
+        yield Server(service, address, tls)
         for task in running:
             task.cancel()
+
+
+def _certified(config: Config, index: int) -> ssl.SSLContext:
+    certificate, key = (config.secrets / f"api-{index}.{suffix}" for suffix in ("pem", "key"))
+    tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    try:
+        # Without a password, a locked key would have the server ask for one and wait.
+        tls.load_cert_chain(certificate, key, password="")
+    except OSError as error:
+        raise ConfigError(
+            f"{certificate} and {key.name} must be a certificate and its unlocked key, in PEM: "
+            f"{error.strerror}"
+        ) from None
+    return tls
 
 
 def serve(config: Config, index: int) -> None:

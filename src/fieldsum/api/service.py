@@ -26,7 +26,8 @@ _PAST_QUESTIONS_AT_ONCE = 3
 class Service:
     def __init__(self, config: Config, site: Site, plan: Plan, store: Store, cursor: int) -> None:
         self.site, self.plan, self.store = site, plan, store
-        self.clock, self.demo, self.limits = config.clock, config.demo, config.limits
+        self.clock = config.clock.told_by(store.unix_s)
+        self.demo, self.limits = config.demo, config.limits
         self.tokens = Tokens(config.tokens(), self.limits)
         self.directory = Directory(site, store, self.clock)
         self.feed = Feed(store, self.directory, cursor)

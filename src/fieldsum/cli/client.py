@@ -23,7 +23,11 @@ _FORMATS = ("csv", "nc", "geojson", "xml")
 
 Url = Annotated[
     str | None,
-    typer.Option(envvar="FIELDSUM_URL", help="The API. Put commas between servers to fail over."),
+    typer.Option(
+        envvar="FIELDSUM_URL",
+        help="The API. Put commas between servers to fail over. "
+        "To trust a certificate of the site's own, name it in FIELDSUM_AUTHORITY.",
+    ),
 ]
 Token = Annotated[str | None, typer.Option(envvar="FIELDSUM_TOKEN", help="Your access token.")]
 Json = Annotated[bool, typer.Option("--json", help="Print JSON in place of a table.")]

@@ -10,6 +10,7 @@ from fieldsum.clock import Clock
 from fieldsum.config import (
     LOOPBACK,
     Address,
+    Api,
     Base,
     Config,
     ConfigError,
@@ -78,7 +79,7 @@ def local_config(data: Path, workload: Path, wishes: Wishes) -> Config:
         workers=wishes.workers or copies,
         clock=Clock(time.time(), 0.0, wishes.speed or DEFAULT_SPEED),
         store=local_store(ports, replicas),
-        apis=tuple(Address(host=wishes.host or LOOPBACK, port=port) for port in api_ports),
+        apis=tuple(Api(host=wishes.host or LOOPBACK, port=port) for port in api_ports),
         bases=tuple(Base(id=base, port=next(ports)) for base in site.bases),
         simulation=Simulation(
             workload=workload,

@@ -13,7 +13,7 @@ from fieldsum.clock import Clock
 from fieldsum.cluster.install import first_queries, install_site
 from fieldsum.cluster.layout import roles
 from fieldsum.cluster.supervisor import Supervisor
-from fieldsum.config import LOOPBACK, Config, load_config, read_config, save_config
+from fieldsum.config import Config, load_config, read_config, save_config
 from fieldsum.disk import DiskError, replace_file
 from fieldsum.ports import PortError, check_free
 from fieldsum.site import load_site
@@ -79,8 +79,9 @@ async def _mark_time(config: Config) -> None:
 
 async def _announce(config: Config, say: Callable[[str], None]) -> None:
     token = next((token for token, access in config.tokens().items() if access == "admin"), "")
-    urls = [f"http://{LOOPBACK if a.host == '0.0.0.0' else a.host}:{a.port}" for a in config.apis]
-    async with httpx.AsyncClient(trust_env=False) as client:
+    urls = [api.url for api in config.apis]
+    # This only waits for our own processes, and sends no token, so any certificate will do.
+    async with httpx.AsyncClient(trust_env=False, verify=False) as client:
         for url in urls:
             while not await _is_healthy(client, url):
                 await asyncio.sleep(0.2)

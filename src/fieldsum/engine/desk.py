@@ -46,3 +46,5 @@ class Desk:
                 self.catalog.put(query)
             except FieldsumError as error:
                 _log.error("query does not fit the site", query=query.name, why=str(error))
+            except Exception:  # No one awaits this work, and the other queries must not go with it.
+                _log.exception("a query could not be taken in", query=query.name)

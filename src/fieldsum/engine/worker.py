@@ -17,7 +17,7 @@ from fieldsum.planner.codec import decode_plan
 from fieldsum.planner.plan import Plan
 from fieldsum.processes import run_until_signalled
 from fieldsum.site import Site, load_site
-from fieldsum.store import Store, StoreUnavailableError
+from fieldsum.store import Store
 
 _RETRY_S = 0.5
 _HANDOVER_ROLL_CALLS = 6
@@ -69,15 +69,11 @@ class Worker:
             await asyncio.sleep(_RETRY_S)
 
     async def _watch_queries(self) -> None:
-        while True:
-            try:
-                async with aclosing(self._store.queries.watch()) as lists:
-                    async for queries in lists:
-                        self._desk.take_queries(queries)
-                        for runner in self._runners.values():
-                            runner.wake()
-            except StoreUnavailableError:
-                await asyncio.sleep(_RETRY_S)
+        async with aclosing(self._store.queries.watch()) as lists:
+            async for queries in lists:
+                self._desk.take_queries(queries)
+                for runner in self._runners.values():
+                    runner.wake()
 
 
 def serve(config: Config, index: int) -> None:

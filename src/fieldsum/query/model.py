@@ -12,6 +12,7 @@ from dataclasses import dataclass, fields
 from pathlib import Path
 from typing import Any, Literal, Self
 
+import orjson
 from pydantic import ConfigDict, TypeAdapter, ValidationError
 
 from fieldsum.errors import FieldsumError
@@ -31,6 +32,7 @@ _PARAMETER_OF = {
     "map": "cell_m",
     "quantile": "quantile",
 }
+_NUMBERS = ("value", "bound", "region_value", "region_bound")
 _NAME = re.compile(r"[^\x00-\x1f\x7f]{1,200}")
 _ROUND = re.compile(rb'","round":(\d+),"revision"')
 
@@ -156,7 +158,7 @@ class Answer:
     """One revision of one query's answer for one round.
 
     `value ± bound` is about the contributors, `region_value ± region_bound` about every member.
-    The four may be given as arrays with NaN; they are kept as plain floats, tuples and None.
+    The four may be given as arrays or lists with NaN; they are kept as floats, tuples and None.
     """
 
     query: str
@@ -177,7 +179,7 @@ class Answer:
     """For `which_above`: each sensor that may be over the threshold, and the chance that it is."""
 
     def __post_init__(self) -> None:
-        for name in ("value", "bound", "region_value", "region_bound"):
+        for name in _NUMBERS:
             object.__setattr__(self, name, _plain(getattr(self, name)))
         if self.gauges is not None:
             gauges = tuple((int(sensor), float(chance)) for sensor, chance in self.gauges)
@@ -216,7 +218,9 @@ class Answer:
     @classmethod
     def decode(cls, data: bytes) -> Self:
         line, _, packed = data.partition(b"\n")
-        head = json.loads(line)
+        head = orjson.loads(line)
+        # A tuple is not checked again, which is most of the cost of reading a map.
+        head |= {name: tuple(head[name]) for name in _NUMBERS if isinstance(head[name], list)}
         return cls(**head | {"contributors": Contributors(head["contributors"], packed)})
 
     @staticmethod
@@ -229,8 +233,10 @@ class Answer:
 def _plain(number: Any) -> Any:
     if hasattr(number, "tolist"):
         number = number.tolist()
-    if isinstance(number, list | tuple):
-        # Nearly every map is whole, and this way a week of them is read much sooner.
+    if isinstance(number, tuple):
+        return number
+    if isinstance(number, list):
+        # Nearly every map is whole, and its cells then need no checking one by one.
         whole = None not in number and math.isfinite(sum(number))
         return tuple(map(float if whole else _plain, number))
     return None if number is None or not math.isfinite(number) else float(number)

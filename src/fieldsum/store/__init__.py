@@ -4,8 +4,9 @@ Every write returns only once a quorum has it on disk, and every read but `follo
 all that was acknowledged before it began. Otherwise they raise `StoreUnavailableError`.
 """
 
+import asyncio
 from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager
+from contextlib import AsyncExitStack, asynccontextmanager
 from functools import partial
 from typing import Any, Self
 
@@ -13,12 +14,14 @@ from fieldsum.config import Config
 from fieldsum.errors import FieldsumError
 from fieldsum.store.answers import Answers
 from fieldsum.store.backhaul import Deliveries, OrderBook
+from fieldsum.store.connection import OVERSEER
 from fieldsum.store.errors import ConflictError, StoreUnavailableError
 from fieldsum.store.leases import Leases
 from fieldsum.store.link import PATIENCE_S, Link
 from fieldsum.store.log import Log
 from fieldsum.store.mail import Mail
 from fieldsum.store.queries import Queries
+from fieldsum.store.read_index import ReadIndex
 from fieldsum.store.signals import Signals
 from fieldsum.store.streams import stream_configs
 from fieldsum.store.table import Table
@@ -27,14 +30,16 @@ __all__ = ["ConflictError", "Store", "StoreUnavailableError"]
 
 
 class Store:
-    def __init__(self, link: Link) -> None:
-        self.link = link
+    def __init__(self, link: Link, overseer: Link, members: int) -> None:
+        self.link, self._overseer = link, overseer
         self.unix_s = link.connection.timekeeper.unix_s
         """The time by most members' clocks."""
-        ledger, state, rounds = Log(link, "ledger"), Log(link, "state"), Log(link, "rounds")
+        ledger = Log(link, "ledger", ReadIndex(link, overseer, members, "ledger"))
+        answers = Log(link, "answers", ReadIndex(link, overseer, members, "answers"))
+        state, rounds = Log(link, "state"), Log(link, "rounds")
         self.queries = Queries(ledger)
         self.orders = OrderBook(ledger)
-        self.answers = Answers(Log(link, "answers"))
+        self.answers = Answers(answers)
         self.deliveries = Deliveries(Log(link, "deliveries"))
         self.checkpoints = Table(state, "checkpoint")
         self.health = Table(state, "health")
@@ -49,7 +54,11 @@ class Store:
 
     @classmethod
     async def connect(cls, config: Config, patience_s: float = PATIENCE_S) -> Self:
-        return cls(await Link.open(config, patience_s))
+        async with AsyncExitStack() as opened:
+            opened.push_async_callback((link := await Link.open(config, patience_s)).close)
+            overseer = await Link.open(config, patience_s, OVERSEER)
+            opened.pop_all()
+        return cls(link, overseer, len(config.store.members))
 
     @classmethod
     @asynccontextmanager
@@ -61,10 +70,10 @@ class Store:
             await store.close()
 
     async def close(self) -> None:
-        await self.link.close()
+        await asyncio.gather(self.link.close(), self._overseer.close())
 
     async def ping(self) -> None:
-        """Fails without a quorum. Unlike a barrier among the answers, it leaves nothing behind."""
+        """Fails unless a quorum can write."""
         await self._state.barrier()
 
     async def create_streams(self, config: Config) -> None:
@@ -75,6 +84,7 @@ class Store:
         """
         for stream in stream_configs(config.store):
             await self.link.persist(partial(self._create_stream, stream))
+            await Log(self.link, stream["name"]).barrier()  # Reads count on finding one.
 
     async def install_plan(self, plan: bytes) -> None:
         """The plan that the sensors were given. It is never replaced."""

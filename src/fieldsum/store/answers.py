@@ -81,7 +81,7 @@ class Answers:
         return Answer.decode(record.data)
 
     async def barrier(self) -> int:
-        """A cursor past every answer published before this call. Fails without a quorum."""
+        """A cursor that covers every answer published before this call. Fails without a quorum."""
         return await self._log.barrier()
 
     async def history(self, query: str, first_round: int, last_round: int) -> list[Answer]:

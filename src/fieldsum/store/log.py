@@ -3,8 +3,9 @@
 Any member may answer a read, and what it holds is always a prefix of the true log, unless its disk
 is damaged. Two rules turn that into safe reads:
 
-- To learn the *latest* record, write a barrier, then ask for that record and the barrier together.
-  A member that has the barrier has everything that was acknowledged before it.
+- To learn the *latest* record, first get a barrier: a cursor that a quorum confirms to be past all
+  that was acknowledged. Then believe only a member whose reply shows that it has reached it. A
+  barrier is an empty write, or where that would be kept for good, comes from `read_index`.
 - A record written by compare-and-set names the one before it, by number and by hash. A reader that
   meets a broken chain discards the reply and asks again, which soon reaches another member.
 
@@ -23,6 +24,7 @@ from nats.aio.msg import Msg
 
 from fieldsum.store.errors import ConflictError, StoreUnavailableError, TooLargeError
 from fieldsum.store.link import Link, NotYetError, status
+from fieldsum.store.read_index import ReadIndex
 
 MAX_RECORD_BYTES = 8_000_000
 PAGE_RECORDS = 1000
@@ -31,6 +33,7 @@ _PAGE_BYTES = 8_000_000
 _WRONG_LAST_SEQUENCE = (10071, 10164)
 _EXPECTED = "Nats-Expected-Last-Subject-Sequence"
 _FOLLOWS = "Follows"
+_BARRIER = "barrier"
 _POLL_S = 1.0
 """A follower is told of each new record, but that news can be lost."""
 _LAG_PAUSE_S = 0.005
@@ -54,8 +57,8 @@ class Record:
 class Log:
     """Subjects are given and returned without the stream's name, which starts each of them."""
 
-    def __init__(self, link: Link, name: str) -> None:
-        self._link = link
+    def __init__(self, link: Link, name: str, index: ReadIndex | None = None) -> None:
+        self._link, self._index = link, index
         self.name = name
         self._barrier_lock = asyncio.Lock()
         self._barriers_begun = 0
@@ -80,14 +83,14 @@ class Log:
         return await self._write(subject, data, {_EXPECTED: str(last)})
 
     async def barrier(self) -> int:
-        """A cursor past all that was acknowledged before this call. Waiting callers share one."""
+        """A record at or past all that was acknowledged before this call. Callers share one."""
         begun = self._barriers_begun
         async with self._barrier_lock:
             number, outcome = self._last_barrier
             if number <= begun:
                 self._barriers_begun = number = self._barriers_begun + 1
                 try:
-                    outcome = await self.append("barrier", b"")
+                    outcome = await self._new_barrier()
                 except StoreUnavailableError as error:
                     outcome = error
                 self._last_barrier = (number, outcome)
@@ -201,6 +204,11 @@ class Log:
             )
         )
 
+    async def _new_barrier(self) -> int:
+        if self._index:
+            return await self._link.persist(self._index.last_cursor)
+        return await self.append(_BARRIER, b"")
+
     async def _write(self, subject: str, data: bytes, headers: dict[str, str]) -> int:
         if len(data) > MAX_RECORD_BYTES:
             raise TooLargeError(f"{subject}: {len(data)} bytes, over {MAX_RECORD_BYTES}")
@@ -218,15 +226,15 @@ class Log:
         return await self._link.persist(attempt)
 
     async def _heads(self, subjects: list[str], barrier: int) -> dict[str, Record]:
-        request = {"multi_last": [self._full(subject) for subject in [*subjects, "barrier"]]}
+        # A member says how far it has reached only if it finds something, so ask for a sure thing.
+        request = {"multi_last": [self._full(subject) for subject in [*subjects, _BARRIER]]}
 
         async def attempt(timeout_s: float) -> dict[str, Record]:
-            records, left = await self._get(request, timeout_s)
-            found = {record.subject: record for record in records}
-            witness = found.pop("barrier", None)
-            if left or witness is None or witness.cursor < barrier:
+            records, ending = await self._get(request, timeout_s)
+            left, reached = ending.get("Nats-Num-Pending", 0), ending.get("Nats-UpTo-Sequence", 0)
+            if int(left) or int(reached) < barrier:
                 raise NotYetError("the member that answered is behind")
-            return found
+            return {record.subject: record for record in records if record.subject != _BARRIER}
 
         return await self._link.persist(attempt)
 
@@ -241,8 +249,10 @@ class Log:
         self._check_chain(records, after)
         return records[:limit]
 
-    async def _get(self, request: dict[str, Any], timeout_s: float) -> tuple[list[Record], int]:
-        """One member's reply to a direct read, and how many more records it has."""
+    async def _get(
+        self, request: dict[str, Any], timeout_s: float
+    ) -> tuple[list[Record], dict[str, str]]:
+        """One member's reply to a direct read, and the headers that end it."""
         records: list[Record] = []
         subject, data = f"$JS.API.DIRECT.GET.{self.name}", json.dumps(request).encode()
         async with self._link.ask(subject, data, timeout_s) as next_reply:
@@ -264,7 +274,7 @@ class Log:
             raise NotYetError(ending.get("Description", "a read failed"))
         if int(ending.get("Nats-Last-Sequence", 0)) != (records[-1].cursor if records else 0):
             raise NotYetError("part of a reply was lost")
-        return records, int(ending.get("Nats-Num-Pending", 0))
+        return records, ending
 
     def _check_chain(self, records: Iterable[Record], after: int) -> None:
         last: dict[str, Record] = {}

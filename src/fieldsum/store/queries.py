@@ -4,12 +4,13 @@ import asyncio
 import dataclasses
 import json
 import secrets
-from collections.abc import AsyncGenerator, Callable, Sequence
+from collections.abc import AsyncGenerator, Callable, Mapping, Sequence
 from contextlib import aclosing, suppress
 from typing import NamedTuple
 
 from fieldsum.query.model import Query
 from fieldsum.store.errors import ConflictError
+from fieldsum.store.link import insist
 from fieldsum.store.log import Log, Record
 
 _SUBJECT = "queries"
@@ -29,6 +30,10 @@ class NameTakenError(ConflictError):
         super().__init__(f"there is already a query named {existing.name!r}")
 
 
+class OvertakenError(ConflictError):
+    """Another query was saved after the list that this one was weighed against."""
+
+
 class Queries:
     def __init__(self, log: Log) -> None:
         self._log = log
@@ -38,11 +43,21 @@ class Queries:
         self._call_of_key: dict[str, str | None] = {}
         self._writing = asyncio.Lock()
 
+    @property
+    def known(self) -> Mapping[str, Query]:
+        """By name. It may be behind the store, but never goes back."""
+        return self._by_name
+
     async def save(self, query: Query, key: str | None = None) -> Saved:
         return await self.save_all([query], key)
 
-    async def save_all(self, queries: Sequence[Query], key: str | None = None) -> Saved:
-        """All or none; returns once on disk. A `key` seen before gives the queries saved then."""
+    async def save_all(
+        self, queries: Sequence[Query], key: str | None = None, after: int | None = None
+    ) -> Saved:
+        """All or none; returns once on disk. A `key` seen before gives the queries saved then.
+
+        With `after`, they are saved only if exactly that many queries came before them.
+        """
         # Marks this call's own record, to tell a lost reply from a lost race with a repeat.
         call = secrets.token_hex(16)
         key = key or call
@@ -51,6 +66,8 @@ class Queries:
             async with self._writing:
                 if earlier := self._with_key(key):
                     return Saved(earlier, created=self._call_of_key[key] == call)
+                if after not in (None, len(self._by_name)):
+                    raise OvertakenError("another query was saved meanwhile")
                 for query in queries:
                     if query.name in self._by_name:
                         raise NameTakenError(self._by_name[query.name])
@@ -91,8 +108,8 @@ class Queries:
         return self._with_key(key)
 
     async def watch(self) -> AsyncGenerator[list[Query], None]:
-        """`all()` now, and again after each change."""
-        await self._catch_up()
+        """`all()` now, and again after each change. Outages are waited out."""
+        await insist(self._catch_up)
         after = self._cursor
         yield list(self._by_name.values())
         async with aclosing(self._log.follow(_SUBJECT, after)) as pages:

@@ -25,6 +25,8 @@ log = structlog.get_logger()
 
 _FAILED_WRITE = re.compile(rb"(?i)(critical write error|out of resources).*")
 _FAILED_READ = re.compile(rb"(?i)(can't start jetstream|snapshot corrupt).*")
+_ABOUT_A_PEER = re.compile(rb" - [cr]id:\d+ - ")
+"""Such a line may quote the peer, who needs no password to choose what it says."""
 _LEAST_FREE_MB = 32
 _RETRY_S = 0.5
 _SETTLE_S = 3.0
@@ -105,6 +107,8 @@ async def _relay_log(
     async for line in output(server):
         with suppress(OSError):
             os.write(sys.stderr.fileno(), line)
+        if _ABOUT_A_PEER.search(line):
+            continue
         for pattern, error in ((_FAILED_WRITE, FieldsumError), (_FAILED_READ, UnreadableDiskError)):
             if (said := pattern.search(line)) and not failure.done():
                 failure.set_result(error(f"nats-server: {said[0].decode(errors='replace')}"))

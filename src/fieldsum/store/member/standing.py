@@ -14,6 +14,7 @@ from fieldsum.store.errors import StoreUnavailableError
 from fieldsum.store.link import Link, NotYetError
 from fieldsum.store.log import Log
 from fieldsum.store.member.reports import fetch_report
+from fieldsum.store.read_index import stream_details
 from fieldsum.store.streams import stream_configs
 
 CURRENT = "current"
@@ -71,8 +72,6 @@ async def _last_cursors(overseer: Link, members: int) -> dict[tuple[str, str], i
         async with overseer.ask("$SYS.REQ.SERVER.PING.JSZ", question, _REPLY_S) as next_reply:
             for _ in range(members):
                 reply = json.loads((await next_reply()).data)
-                for account in reply.get("data", {}).get("account_details", ()):
-                    for stream in account.get("stream_detail", ()):
-                        name = reply["server"]["name"], stream["name"]
-                        reached[name] = stream["state"]["last_seq"]
+                for name, details in stream_details(reply).items():
+                    reached[reply["server"]["name"], name] = details["state"]["last_seq"]
     return reached
