@@ -26,7 +26,7 @@ from fieldsum.planner.install import make_plan
 from fieldsum.ports import free_ports
 from fieldsum.sim.examples.build import make_workload
 from fieldsum.sim.examples.catalogue import example
-from fieldsum.sim.field import collect_garbage_rarely
+from fieldsum.sim.memory import collect_garbage_rarely
 from fieldsum.sim.network import Network
 from fieldsum.sim.patch import Patch, divide
 from fieldsum.sim.post import Post

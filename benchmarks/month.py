@@ -27,7 +27,7 @@ from fieldsum.sim.board import SimulatedBoard
 from fieldsum.sim.examples.build import make_workload
 from fieldsum.sim.examples.catalogue import example
 from fieldsum.sim.examples.spec import Climate
-from fieldsum.sim.field import collect_garbage_rarely
+from fieldsum.sim.memory import collect_garbage_rarely
 from fieldsum.sim.replay import Replay
 from fieldsum.sim.workload import Workload
 

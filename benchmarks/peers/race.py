@@ -21,7 +21,7 @@ from benchmarks.peers.running import run_fieldsum, run_rival
 from benchmarks.peers.scoring import Figures, score
 from fieldsum.sim.examples.build import make_workload
 from fieldsum.sim.examples.catalogue import example
-from fieldsum.sim.field import collect_garbage_rarely
+from fieldsum.sim.memory import collect_garbage_rarely
 from fieldsum.sim.workload import save_workload
 
 REPOSITORY = Path(__file__).parents[2]

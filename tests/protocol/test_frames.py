@@ -9,7 +9,7 @@ from hypothesis import strategies as st
 from fieldsum.protocol import frames
 from fieldsum.protocol.bits import MalformedFrameError
 from fieldsum.protocol.frames import Frame, Knock, Move, Notice, Slots, seal, unseal
-from fieldsum.protocol.keys import node_key
+from fieldsum.protocol.keys import Keyring, node_key
 from fieldsum.protocol.plan import Air
 from fieldsum.protocol.recipe import EXACT, ROUNDED, Mix, Recipe, Tally, sum_key
 from fieldsum.protocol.sums import (
@@ -23,6 +23,7 @@ from fieldsum.protocol.sums import (
 
 ROUND = 1000
 KEYS = {node: node_key(b"secret", node) for node in (7, 263, 9)}
+KEYRING = Keyring(KEYS)
 
 small = st.integers(0, 255)
 seats = st.integers(0, 2**300)
@@ -75,7 +76,7 @@ def test_knocks_survive_the_wire(knock):
 
 @given(st.binary(max_size=127))
 def test_any_bytes_are_decoded_or_refused(data):
-    assert unseal(data, KEYS, ROUND) is None
+    assert unseal(data, KEYRING, ROUND) is None
     for decode in (lambda body: decode_sections(body, ROUND), Notice.decode, Knock.decode):
         with suppress(MalformedFrameError):
             decode(data)
@@ -84,7 +85,7 @@ def test_any_bytes_are_decoded_or_refused(data):
 @pytest.mark.parametrize("sender", [7, 263])
 def test_the_tag_tells_apart_two_senders_with_the_same_low_byte(sender):
     frame = Frame(frames.SUMS, frames.FIRST, sender, 9, ROUND, 0, b"sums")
-    assert unseal(seal(frame, KEYS[sender]), KEYS, ROUND) == frame
+    assert unseal(seal(frame, KEYS[sender]), KEYRING, ROUND) == frame
 
 
 def test_changed_forged_and_replayed_sums_are_dropped():
@@ -92,9 +93,9 @@ def test_changed_forged_and_replayed_sums_are_dropped():
     data = seal(frame, KEYS[7])
     for bit in range(8 * len(data)):
         changed = (int.from_bytes(data) ^ 1 << bit).to_bytes(len(data))
-        assert unseal(changed, KEYS, ROUND) is None
-    assert unseal(seal(frame, KEYS[9]), KEYS, ROUND) is None
-    assert unseal(data, KEYS, ROUND + 1) is None
+        assert unseal(changed, KEYRING, ROUND) is None
+    assert unseal(seal(frame, KEYS[9]), KEYRING, ROUND) is None
+    assert unseal(data, KEYRING, ROUND + 1) is None
 
 
 def test_sections_that_share_a_reading_are_never_added():

@@ -16,7 +16,7 @@ def field(
     """Run one field host, which simulates the sensors on one patch of ground."""
     native.use_if_built()
     from fieldsum.config import load_config
-    from fieldsum.sim.field import collect_garbage_rarely
+    from fieldsum.sim.memory import collect_garbage_rarely
     from fieldsum.sim.service import serve
 
     collect_garbage_rarely()

@@ -24,7 +24,7 @@ def replay(
     from threadpoolctl import threadpool_limits
 
     from fieldsum.disk import replace_file
-    from fieldsum.sim.field import collect_garbage_rarely
+    from fieldsum.sim.memory import collect_garbage_rarely
     from fieldsum.sim.replay import Replay
     from fieldsum.sim.workload import load_workload
 

@@ -29,6 +29,7 @@ from fieldsum.protocol import frames
 from fieldsum.protocol.bits import MalformedFrameError
 from fieldsum.protocol.frames import Frame, Move, unseal
 from fieldsum.protocol.hardware import Board, Send, Step
+from fieldsum.protocol.keys import Keyring
 from fieldsum.protocol.plan import Place, SensorKit
 from fieldsum.protocol.sums import decode_rolls, decode_sections
 
@@ -41,7 +42,7 @@ REASSURANCES: Final = 2
 
 class Sensor:
     def __init__(self, kit: SensorKit, board: Board) -> None:
-        self._kit, self._board = kit, board
+        self._kit, self._board, self._keys = kit, board, Keyring(kit.keys)
         home = Move(0, kit.parts[0].tree.number)
         self._voice = Voice(kit.node, kit.keys[kit.node], kit.air, LEGAL_DUTY, home)
         self._clock = Clock(kit.air)
@@ -76,7 +77,7 @@ class Sensor:
         return self._step(self._voice.run_errands())
 
     def hear(self, now_s: float, started_s: float, frame: bytes) -> Step | None:
-        heard = unseal(frame, self._kit.keys, self._round)
+        heard = unseal(frame, self._keys, self._round)
         if search := self._search:
             if not heard or heard.kind == frames.SUMS:
                 return search.overhear(started_s, frame)

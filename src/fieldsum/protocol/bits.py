@@ -4,9 +4,11 @@ Nearly every field is an exponential Golomb code: for order `k`, write `number +
 after one zero for each of its bits beyond `k + 1`. Small numbers are short, and none overflows.
 """
 
+from typing import Final
+
 from fieldsum.errors import FieldsumError
 
-MAX_SEATS = 2**16
+MAX_SEATS: Final = 2**16
 
 
 class MalformedFrameError(FieldsumError):
@@ -59,8 +61,13 @@ class BitReader:
         return number
 
     def number(self, order: int = 0) -> int:
-        zeros = self._left - self._bits.bit_length()
-        return self.fixed(2 * zeros + 1 + order) - (1 << order)
+        bits = self._bits
+        left = self._left = 2 * bits.bit_length() - self._left - 1 - order
+        if left < 0:
+            raise MalformedFrameError("the frame ends in the middle of a field")
+        code = bits >> left
+        self._bits = bits - (code << left)
+        return code - (1 << order)
 
     def seats(self) -> int:
         seats = end = 0

@@ -9,35 +9,36 @@ A frame names its two ends by the low byte of their ids only. The tag settles wh
 frame but sums also says when it was sent, which is how a sensor that lost its clock finds it.
 """
 
-from collections.abc import Mapping
-from hmac import compare_digest
-from typing import NamedTuple
+from typing import Final, NamedTuple
 
 from fieldsum.protocol.bits import BitReader, BitWriter, MalformedFrameError
-from fieldsum.protocol.keys import TAG_BYTES, tag
+from fieldsum.protocol.keys import TAG_BYTES, Keyring, tag
 from fieldsum.protocol.plan import Air, Place
 from fieldsum.protocol.recipe import MAX_CUTS, VERSIONS, Mix, Recipe, Tally
 from fieldsum.protocol.sums import Section
 
-SUMS, ASK, NOTICE, KNOCK = range(4)
+SUMS: Final = 0
+ASK: Final = 1
+NOTICE: Final = 2
+KNOCK: Final = 3
 
-STEADY = 1
+STEADY: Final = 1
 """The sender's clock is fit to set another by."""
-FIRST = 2
+FIRST: Final = 2
 """Sums only: sent at the first attempt, so its start tells the time."""
-HEARD = 2
+HEARD: Final = 2
 """Ask or notice: your sums of this round arrived."""
-UNSURE = 4
+UNSURE: Final = 4
 """Sums only: I have not overheard you lately; tell me if you hear me."""
-ADRIFT = 8
+ADRIFT: Final = 8
 """My path to a base seems broken."""
-STRANDED = 16
+STRANDED: Final = 16
 """And I can find no other: look for another parent."""
-SHIFTED = 32
+SHIFTED: Final = 32
 """Sums only: my slot is not the one in the plan."""
 
-SUMS_OVERHEAD = 3 + TAG_BYTES
-_CONTROL_OVERHEAD = SUMS_OVERHEAD + 6
+SUMS_OVERHEAD: Final = 3 + TAG_BYTES
+_CONTROL_OVERHEAD: Final = SUMS_OVERHEAD + 6
 
 
 class Frame(NamedTuple):
@@ -68,7 +69,7 @@ def seal(frame: Frame, key: bytes) -> bytes:
     return signed + tag(key, frame.round, signed)
 
 
-def unseal(data: bytes, keys: Mapping[int, bytes], round_: int) -> Frame | None:
+def unseal(data: bytes, keys: Keyring, round_: int) -> Frame | None:
     """The frame, if a neighbour signed it, and for sums, signed it in this round."""
     if len(data) <= SUMS_OVERHEAD:
         return None
@@ -78,12 +79,10 @@ def unseal(data: bytes, keys: Mapping[int, bytes], round_: int) -> Frame | None:
         if len(data) < _CONTROL_OVERHEAD:
             return None
         round_, half_tick, body = int.from_bytes(body[:3]), int.from_bytes(body[3:6]), body[6:]
-    for node in keys:
-        if node & 255 == hint and compare_digest(
-            tag(keys[node], round_, signed), data[-TAG_BYTES:]
-        ):
-            return Frame(kind, data[0] & 63, node, data[2], round_, half_tick, body)
-    return None
+    sender = keys.signer(hint, round_, signed, data[-TAG_BYTES:])
+    if sender is None:
+        return None
+    return Frame(kind, data[0] & 63, sender, data[2], round_, half_tick, body)
 
 
 def glimpse(data: bytes) -> Frame | None:

@@ -4,13 +4,15 @@ A node has no clock, socket or thread. The hardware calls it with the time on th
 crystal, and each call returns a `Step`: all that the hardware must do until the next call.
 """
 
-from typing import NamedTuple, Protocol
+from dataclasses import dataclass
+from typing import Final, NamedTuple, Protocol
 
-PREAMBLE_S = 0.006
+PREAMBLE_S: Final = 0.006
 """How long a receiver must be on, from a frame's start, before it knows that one is coming."""
 
 
-class Listen(NamedTuple):
+@dataclass(slots=True, init=False)
+class Listen:
     """`count` receive windows, `period_s` apart, as a radio's own duty-cycle timer makes them.
 
     A frame is caught only if its first `PREAMBLE_S` lie inside a window. The receiver then stays
@@ -20,8 +22,15 @@ class Listen(NamedTuple):
     frequency: int
     start_s: float
     length_s: float
-    count: int = 1  # type: ignore[assignment]
-    period_s: float = 0.0
+    count: int
+    period_s: float
+
+    def __init__(
+        self, frequency: int, start_s: float, length_s: float, count: int = 1, period_s: float = 0.0
+    ) -> None:
+        """Written out because a generated one is not compiled, and a day makes ten million."""
+        self.frequency, self.start_s, self.length_s = frequency, start_s, length_s
+        self.count, self.period_s = count, period_s
 
 
 class Send(NamedTuple):

@@ -14,24 +14,26 @@ Sets of seats are integers, with bit `s` for seat `s`.
 """
 
 from dataclasses import dataclass
-from typing import NamedTuple
+from typing import Final, NamedTuple
 
-MAX_ZONES = 256
-MAX_CUTS = 3
-MAX_PIECES = 32
-VERSIONS = 64
-FOREVER = 2**31 - 1
-FIRST_ROUNDS = 12
-FIRST_FACTOR = 8
-FIRST_DETAIL = 24
+MAX_ZONES: Final = 256
+MAX_CUTS: Final = 3
+MAX_PIECES: Final = 32
+VERSIONS: Final = 64
+FOREVER: Final = 2**31 - 1
+FIRST_ROUNDS: Final = 12
+FIRST_FACTOR: Final = 8
+FIRST_DETAIL: Final = 24
 """A new network knows nothing of its sensors, so its first rounds have up to this much detail:
 about one sum for each sensor in all. See journal/how-many-sums.md."""
 
-TALLIES = 0
-ROUNDED, EXACT, DENSE = 1, 2, 3
+TALLIES: Final = 0
+ROUNDED: Final = 1
+EXACT: Final = 2
+DENSE: Final = 3
 """Families of sums. Channel `c` has the families `3 * c + ROUNDED`, and so on."""
 
-_MASK = 2**32 - 1
+_MASK: Final = 0xFFFFFFFF
 
 
 class Zone(NamedTuple):

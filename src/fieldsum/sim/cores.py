@@ -15,7 +15,7 @@ from fieldsum import native
 from fieldsum.errors import FieldsumError
 from fieldsum.planner.plan import Plan
 from fieldsum.protocol.backhaul import Orders
-from fieldsum.sim.field import collect_garbage_rarely
+from fieldsum.sim.memory import collect_garbage_rarely
 from fieldsum.sim.network import Network, News
 from fieldsum.sim.patch import Patch, divide
 from fieldsum.sim.workload import World

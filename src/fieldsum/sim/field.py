@@ -5,7 +5,6 @@ are ordered by time, then by kind, then by node, and all chance belongs to a nod
 patch that is told of its neighbours' frames in time does exactly what the whole field would.
 """
 
-import gc
 import math
 from bisect import insort
 from collections import Counter, defaultdict
@@ -23,6 +22,7 @@ from fieldsum.sim.agenda import Agenda
 from fieldsum.sim.air import Medium
 from fieldsum.sim.board import Ground, ReadingsIn, SimulatedBoard
 from fieldsum.sim.chance import mix, uniform
+from fieldsum.sim.memory import use_huge_pages
 from fieldsum.sim.meter import MC_PER_MAH, Meter, RoundLog
 from fieldsum.sim.radio import NEVER, ROUNDING_S, Radio, Transmission
 from fieldsum.sim.workload import POWER_FAULTS, Fault, World
@@ -38,17 +38,14 @@ FRAME_START: Final = 5
 
 LOST_CLOCK_S = 1e6
 """After a restart a sensor's clock reads anything up to this."""
+MANY_NODES = 1000
+"""A field this large no longer fits the processor's caches."""
 
 _LUCK, _DRIFT, _WANDER, _RESTART = range(4)
 
 
 class HardwareError(FieldsumError):
     """A node asked its radio for something that it cannot do."""
-
-
-def collect_garbage_rarely() -> None:
-    """Python's default suits programs with far fewer live objects than a field has."""
-    gc.set_threshold(1_000_000)
 
 
 class Field:
@@ -153,6 +150,8 @@ class Field:
             self._end_round(number)
         else:
             self._switch_on()
+        if not fault and len(self.radios) >= MANY_NODES:
+            use_huge_pages()
 
     def _wake(self, radio: Radio, now_s: float) -> None:
         if radio.wake_s != now_s or radio.node is None:
@@ -233,7 +232,7 @@ class Field:
             radio = self.radios[sensor]
             if world.wander_ppm:
                 self._wander(radio, round_)
-            radio.tune(self._meter, radio.listen, self.now_s)
+            radio.resume(self._meter, self.now_s)
         self._ground.turn_to(round_ + 1)
         self._plan_upset((round_ + 2) * site.round_s, ROUND, round_ + 1, None)
         self._on_round(log)

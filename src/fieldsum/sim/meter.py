@@ -7,16 +7,17 @@ windows is noted once, with the time for which it was in force, and a round's ar
 import io
 from dataclasses import asdict, dataclass
 from struct import Struct
-from typing import Any
+from typing import Final
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fieldsum.protocol.hardware import Listen
 from fieldsum.site import Site
 
 FLASH_WRITE_MC = 0.1
 MC_PER_MAH = 3600.0
+WINDOW: Final = Struct("5d")
+"""A `Listen`: its frequency, start, length, count and period."""
 
 Floats = NDArray[np.float64]
 
@@ -73,38 +74,31 @@ class Meter:
         self._place_of[sensors] = np.arange(len(sensors))
         self._channels = channels
         self._sends = _Rows(3)
-        self._spans = _Rows(5)
-        self._span_ends = _Rows(2)
+        self._spans = _Rows(6)
         self._windows = _Rows(5)
         self._receptions = _Rows(3)
         self._samples = _Rows(2)
         self._flash_writes = _Rows(1)
-        self._span_count = 0
 
     def note_send(self, now_s: float, sender: int, size: int) -> None:
-        self._sends.add((now_s, sender, size))
+        self._sends.add(self._sends.pack(now_s, sender, size))
 
     def note_reception(self, sensor: int, from_s: float, until_s: float) -> None:
-        self._receptions.add((sensor, from_s, until_s))
+        self._receptions.add(self._receptions.pack(sensor, from_s, until_s))
 
     def note_sample(self, sensor: int, channel: int) -> None:
-        self._samples.add((sensor, channel))
+        self._samples.add(self._samples.pack(sensor, channel))
 
     def note_flash_write(self, sensor: int) -> None:
-        self._flash_writes.add((sensor,))
+        self._flash_writes.add(self._flash_writes.pack(sensor))
 
-    def begin_span(
-        self, sensor: int, from_s: float, offset_s: float, rate: float, listen: tuple[Listen, ...]
-    ) -> int:
-        """These windows, in the local time of that clock, hold until `end_span` or `read`."""
-        self._spans.add((sensor, from_s, offset_s, rate, len(listen)))
-        for window in listen:
-            self._windows.add(window)
-        self._span_count += 1
-        return self._span_count - 1
-
-    def end_span(self, span: int, until_s: float) -> None:
-        self._span_ends.add((span, until_s))
+    def note_windows(
+        self, sensor: int, now_s: float, from_s: float, offset_s: float, rate: float, windows: bytes
+    ) -> None:
+        """The sensor's last windows end now. These, in the local time of that clock, hold from
+        `from_s` until its next, or until `read`."""
+        self._spans.add(self._spans.pack(sensor, from_s, offset_s, rate, len(windows), now_s))
+        self._windows.add(windows)
 
     def read(self, round_: int, now_s: float) -> RoundLog:
         """All that was noted since the last reading."""
@@ -130,11 +124,12 @@ class Meter:
     def _open_windows(self, now_s: float) -> Floats:
         """Sensor, from and until, in true time, of each window while it was in force."""
         _, start_s, length_s, count, period_s = self._windows.take()
-        spans, (ended, ended_s) = self._spans.take(), self._span_ends.take()
-        ends_s = np.full(spans.shape[1], now_s)
-        ended = ended.astype(np.int64) - (self._span_count - len(ends_s))
-        ends_s[ended[ended >= 0]] = ended_s[ended >= 0]
-        sizes = spans[4].astype(np.int64)
+        spans = self._spans.take()
+        order = np.argsort(spans[0], kind="stable")
+        is_replaced = np.diff(spans[0, order]) == 0
+        ends_s = np.full(len(order), now_s)
+        ends_s[order[:-1][is_replaced]] = spans[5, order[1:][is_replaced]]
+        sizes = spans[4].astype(np.int64) // WINDOW.size
         sensor, from_s, offset_s, rate = np.repeat(spans[:4], sizes, axis=1)
         until_s = np.repeat(ends_s, sizes)
         start_s, length_s, period_s = (start_s - offset_s) / rate, length_s / rate, period_s / rate
@@ -153,16 +148,14 @@ class Meter:
 
 class _Rows:
     def __init__(self, width: int) -> None:
-        self._width, self._pack = width, Struct(f"{width}d").pack
-        self._data = bytearray()
-
-    def add(self, row: tuple[Any, ...]) -> None:
-        self._data += self._pack(*row)
+        self._width, self._data = width, bytearray()
+        self.pack, self.add = Struct(f"{width}d").pack, self._data.extend
 
     def take(self) -> Floats:
         """The columns of all the rows so far."""
-        data, self._data = self._data, bytearray()
-        return np.frombuffer(data).reshape(-1, self._width).T
+        columns = np.frombuffer(bytes(self._data)).reshape(-1, self._width).T
+        self._data.clear()
+        return columns
 
 
 def _union_s(place: NDArray[np.int64], from_s: Floats, until_s: Floats, count: int) -> Floats:

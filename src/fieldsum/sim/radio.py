@@ -1,14 +1,18 @@
 """One node's transceiver and crystal. Times are true unless they are called local."""
 
 import math
+from collections.abc import Iterator
 from typing import Final
 
 from fieldsum.protocol.hardware import Listen, Node
-from fieldsum.sim.meter import Meter
+from fieldsum.sim.meter import WINDOW, Meter
 
 NEVER: Final = math.inf
 ROUNDING_S: Final = 1e-8
 """More than is lost in turning true time into local time and back, over a year."""
+
+_pack: Final = WINDOW.pack
+_unpack: Final = WINDOW.iter_unpack
 
 
 class Transmission:
@@ -62,22 +66,23 @@ class Radio:
         self.wake_s = NEVER
         self.wake_local_s = NEVER
         self.sending_until_s = -NEVER
-        self.listen: tuple[Listen, ...] = ()
+        self._windows = b""
+        """Packed, so that a sleeping radio holds one object and not dozens."""
         self._since_s = 0.0
-        self._span = -1
 
     def tune(self, meter: Meter, listen: tuple[Listen, ...], now_s: float) -> None:
         """A sensor keeps to these windows from now, or from the end of what it is sending."""
-        if self._span >= 0:
-            meter.end_span(self._span, now_s)
-        self.listen, self._since_s = listen, max(now_s, self.sending_until_s)
-        self.bands, self._span = 0, -1
-        if listen:
-            self._span = meter.begin_span(
-                self.number, self._since_s, self.offset_s, self.rate, listen
-            )
-            for window in listen:
-                self.bands |= 1 << window[0]
+        bands, packed = 0, b""
+        for each in listen:
+            bands |= 1 << each.frequency
+            packed += _pack(each.frequency, each.start_s, each.length_s, each.count, each.period_s)
+        self.bands, self._windows = bands, packed
+        self.resume(meter, now_s)
+
+    def resume(self, meter: Meter, now_s: float) -> None:
+        """Carry on with the same windows, after the meter was read or the crystal has strayed."""
+        self._since_s = since_s = max(now_s, self.sending_until_s)
+        meter.note_windows(self.number, now_s, since_s, self.offset_s, self.rate, self._windows)
         self.seek(now_s)
 
     def seek(self, now_s: float) -> None:
@@ -106,8 +111,9 @@ class Radio:
     def _window_at(self, now_s: float) -> tuple[float, float, int]:
         """Of the windows that have not yet shut, the one that opens first."""
         local_s = self.offset_s + self.rate * now_s + ROUNDING_S
-        opens_s, shuts_s, held = NEVER, NEVER, 0
-        for frequency, start_s, length_s, count, period_s in self.listen:
+        opens_s, shuts_s, held = NEVER, NEVER, 0.0
+        windows: Iterator[tuple[float, float, float, float, float]] = _unpack(self._windows)
+        for frequency, start_s, length_s, count, period_s in windows:
             shut = 0
             if start_s + length_s <= local_s:
                 if period_s <= 0:
@@ -117,4 +123,4 @@ class Radio:
             if start_s < opens_s and shut < count:
                 opens_s, shuts_s, held = start_s, start_s + length_s, frequency
         opens_s = max((opens_s - self.offset_s) / self.rate, self._since_s)
-        return opens_s, (shuts_s - self.offset_s) / self.rate, held
+        return opens_s, (shuts_s - self.offset_s) / self.rate, int(held)

@@ -15,7 +15,8 @@ from fieldsum.protocol import frames
 from fieldsum.protocol.backhaul import Delivery, Orders
 from fieldsum.protocol.bits import MalformedFrameError
 from fieldsum.protocol.frames import Frame, Move, unseal
-from fieldsum.protocol.hardware import Step
+from fieldsum.protocol.hardware import Send, Step
+from fieldsum.protocol.keys import Keyring
 from fieldsum.protocol.plan import BaseKit, BasePart
 from fieldsum.protocol.recipe import Recipe
 from fieldsum.protocol.sums import decode_sections, encode_sections
@@ -29,7 +30,7 @@ KNOCK_TOLERANCE_S = 2.0
 class Station:
     def __init__(self, kit: BaseKit, deliver: Callable[[Delivery], None]) -> None:
         """`deliver` must have the delivery on disk when it returns: the ack follows."""
-        self._kit, self._deliver = kit, deliver
+        self._kit, self._deliver, self._keys = kit, deliver, Keyring(kit.keys)
         self._areas = {branch: area for part in kit.parts for branch, area in part.areas.items()}
         self._orders: dict[int, Orders] = {}
         move = Move(0, kit.parts[0].tree.number)
@@ -54,12 +55,12 @@ class Station:
     def wake(self, now_s: float) -> Step:
         self._voice.now_s = now_s
         send = self._voice.run_errands()
-        return self._step()._replace(send=send)
+        return self._step(send)
 
     def hear(self, now_s: float, started_s: float, frame: bytes) -> Step | None:
         if frame[2:3] != bytes([self._kit.node & 255]):
             return None
-        heard = unseal(frame, self._kit.keys, int(started_s // self._kit.air.round_s))
+        heard = unseal(frame, self._keys, int(started_s // self._kit.air.round_s))
         if heard is None:
             return None
         self._voice.now_s = now_s
@@ -156,5 +157,5 @@ class Station:
         children = [Child.planned_at(place) for place in part.children]
         self._children = Children(self._voice, children, tree.base_period, None)
 
-    def _step(self) -> Step:
-        return Step(None, (), self._voice.next_errand_s())
+    def _step(self, send: Send | None = None) -> Step:
+        return Step(send, (), self._voice.next_errand_s())
