@@ -57,7 +57,7 @@ def test_a_field_says_when_an_area_is_missing(http):
     field = http.get("/v1/field/moisture", params={"round": 8}).json()
     assert not field["complete"] and None in field["value"]
     assert http.get("/v1/field/moisture", params={"round": 9}).status_code == 404
-    assert "this site has" in http.get("/v1/field/salt").json()["detail"]
+    assert "this site has" in http.get("/v1/field/flow%2Fs").json()["detail"]
 
 
 def test_every_route_leads_to_a_base_and_the_unheard_are_silent(served, http):

@@ -1,3 +1,4 @@
+import json
 import signal
 import socket
 import subprocess
@@ -5,9 +6,11 @@ from itertools import count
 
 import pytest
 
+from fieldsum.cluster.install import first_queries
+from fieldsum.query.model import QueryError
 from fieldsum.sim.examples.catalogue import write_example
 from tests.cluster.system import FIELDSUM, System, living
-from tests.store.running import until
+from tests.store.running import make_config, until
 
 SQL = "SELECT AVG(moisture) FROM sensors"
 
@@ -69,3 +72,17 @@ def test_a_port_in_use_is_named(workload, tmp_path):
         port = taken.getsockname()[1]
         said = refusal([*FIELDSUM, "up", workload, f"--data={tmp_path}", f"--port={port}"])
     assert f"the API cannot listen on 127.0.0.1:{port}: the port is in use" in said
+
+
+@pytest.mark.parametrize(
+    ("changes", "complaint"),
+    [
+        ({"name": "a/b"}, "'a/b' cannot be part of a URL"),
+        ({"box": [0, 0, 1, 1]}, "'mine': no sensor"),
+    ],
+)
+def test_a_first_query_that_could_not_be_served_is_named(workload, tmp_path, changes, complaint):
+    query = {"name": "mine", "aggregate": "mean", "channel": "level", "max_error": 1} | changes
+    (path := tmp_path / "queries.json").write_text(json.dumps([query]))
+    with pytest.raises(QueryError, match=complaint):
+        first_queries(make_config(tmp_path, site=workload / "site"), path)

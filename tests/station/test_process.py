@@ -149,3 +149,18 @@ def test_a_damaged_journal_is_set_aside(tmp_path):
         journal.add(Delivery(BASE, BASE, 0, 1))
         assert len(journal.unconfirmed(0, 9)) == 1
     assert list(tmp_path.glob("damaged-*/journal.db"))
+
+
+def test_a_flipped_bit_in_the_journal_is_never_passed_on(tmp_path):
+    path, sound = tmp_path / "journal.db", Delivery(BASE, BASE, 1, 1, b"other sums")
+    with closing(Journal(path)) as journal:
+        journal.keep_kit(b"the kit")
+        journal.keep_orders(Orders(BASE, issued_round=777))
+        journal.add(Delivery(BASE, BASE, 0, 1, b"the sums"))
+        journal.add(sound)
+    path.write_bytes(path.read_bytes().replace(b"the ", b"thd ").replace(b",777,", b",776,"))
+    with closing(Journal(path)) as journal:
+        assert (journal.kit(), journal.orders()) == (None, [])
+        assert list(journal.unconfirmed(0, 1).values()) == [sound]
+        journal.keep_kit(b"the kit")
+        assert journal.kit() == b"the kit"

@@ -134,7 +134,7 @@ async def test_a_lease_passes_on_only_once_it_lapses(store, rival, monkeypatch):
 
 
 async def test_what_was_acknowledged_survives_a_killed_server(tmp_path):
-    config = make_config(tmp_path)
+    config = make_config(tmp_path / "José")
     async with running_store(config) as store:
         await store.install_plan(b"plan")
         await store.queries.save(QUERY)

@@ -30,7 +30,7 @@ class FieldSnapshot(BaseModel):
     contributors: list[int]
 
 
-@router.get("/field/{channel}")
+@router.get("/field/{channel:path}")
 async def get_field(
     service: Reader,
     channel: str,

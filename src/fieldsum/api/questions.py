@@ -17,7 +17,7 @@ from fieldsum.api.schemas import Explanation, PastAnswers, Reply, Saved
 from fieldsum.api.service import Service
 from fieldsum.engine.history import answer_past
 from fieldsum.planner import admission
-from fieldsum.query.check import check_query
+from fieldsum.query.check import check_name, check_query
 from fieldsum.query.language import Statement, parse
 from fieldsum.query.model import Query
 from fieldsum.query.render import to_sql
@@ -207,8 +207,7 @@ def _with_free_names(taken: Container[str], queries: Sequence[Query]) -> tuple[Q
 
 
 def _check_usable(query: Query) -> None:
-    if "/" in query.name or not query.name.isprintable() or not query.name.strip(". "):
-        raise RequestError(f"{query.name!r} cannot be part of a URL: use letters, digits and '-'")
+    check_name(query.name)
     if query.until_round is not None and query.until_round <= query.from_round:
         raise RequestError(f"'until_round' must be after round {query.from_round}")
 

@@ -7,8 +7,8 @@ from fieldsum.config import Config
 from fieldsum.planner.codec import encode_plan
 from fieldsum.planner.install import make_plan
 from fieldsum.planner.plan import Plan
-from fieldsum.query.check import check_query
-from fieldsum.query.model import Query, load_queries
+from fieldsum.query.check import check_name, check_query
+from fieldsum.query.model import Query, QueryError, load_queries
 from fieldsum.site import load_site
 from fieldsum.station.kit import encode_kit
 from fieldsum.store import Store
@@ -23,7 +23,11 @@ def first_queries(config: Config, path: Path | None = None) -> list[Query]:
         path = config.simulation.workload / "queries.json"
     site, queries = load_site(config.site, with_survey=False), load_queries(path) if path else []
     for query in queries:
-        check_query(site, query)
+        try:
+            check_name(query.name)
+            check_query(site, query)
+        except QueryError as error:
+            raise QueryError(f"{path}, query {query.name!r}: {error}") from None
     return queries
 
 

@@ -85,11 +85,12 @@ class Supervisor:
 
 
 async def _keep_log(process: asyncio.subprocess.Process, path: Path) -> str:
-    """Returns the last line. A full disk costs lines of the log, and does the role no harm."""
-    line = b""
+    """Returns its last words. A full disk costs lines of the log, and does the role no harm."""
+    last = b""
     async for line in output(process):
+        last = line.strip() or last
         with suppress(OSError), path.open("ab") as log:
             log.write(line)
             if log.tell() > _LARGEST_LOG_BYTES:
                 path.replace(path.with_suffix(".old"))
-    return line.decode(errors="replace").strip()
+    return last.decode(errors="replace")

@@ -9,7 +9,6 @@ from typing import TypeVar
 import structlog
 
 from fieldsum.engine.catalog import Catalog
-from fieldsum.errors import FieldsumError
 from fieldsum.query.model import Query
 from fieldsum.store import Store
 
@@ -44,7 +43,5 @@ class Desk:
         for query in queries:
             try:
                 self.catalog.put(query)
-            except FieldsumError as error:
-                _log.error("query does not fit the site", query=query.name, why=str(error))
-            except Exception:  # No one awaits this work, and the other queries must not go with it.
-                _log.exception("a query could not be taken in", query=query.name)
+            except Exception as error:  # No one awaits this, and the rest must not go with it.
+                _log.error("query does not fit the site", query=query.name, why=repr(error))

@@ -20,6 +20,7 @@ from fieldsum.engine.mail import Report, Verdict
 from fieldsum.engine.outcome import Outcome
 from fieldsum.engine.packing import pack, unpack
 from fieldsum.engine.partial import Partial
+from fieldsum.planner.steering import STRAINED_SHARE
 from fieldsum.protocol.sums import MAX_AGE
 from fieldsum.query.model import Answer, Query
 
@@ -28,7 +29,6 @@ DEADLINE = 1.5
 only if no worker is running the area: see journal/when-a-round-closes.md."""
 HELD_ROUNDS = MAX_AGE + 2
 """The partials of older rounds are recalled from the store if they are needed again."""
-STRAINED_SHARE = 0.75
 
 _RANK = {"refused": 0, "degraded": 1, "ok": 2}
 

@@ -16,7 +16,7 @@ from fieldsum.planner.arrays import Flags, Floats, Ints
 from fieldsum.planner.demand import spread
 from fieldsum.planner.layout import NO_PROBE
 from fieldsum.planner.plan import Plan
-from fieldsum.planner.steering import Situation, steer
+from fieldsum.planner.steering import STRAINED_SHARE, Situation, steer
 from fieldsum.protocol.backhaul import Orders
 from fieldsum.protocol.recipe import FIRST_ROUNDS, Recipe
 from fieldsum.query.members import Members, members, threshold_steps
@@ -25,6 +25,8 @@ from fieldsum.site import Site
 
 SHARED_VARIANCE, NEIGHBOURHOOD = 0.1, 60
 """An unknown reading shares this much of its variance with up to this many others."""
+WORST_ROUND = 1.5
+"""A storm's widest bound, over the expected one. To be strained in one round is enough."""
 FAILED_SHARE = 0.02
 """Readings that are missing on a good day, beyond those that links are expected to lose."""
 
@@ -97,7 +99,7 @@ def _steered(
         region = members(site, query)
         for area in np.unique(plan.area_of[region.ids]).tolist():
             asked[area].append(query)
-        if installed.expected(query, region).bound > query.max_error / 2:
+        if WORST_ROUND * installed.expected(query, region).bound > STRAINED_SHARE * query.max_error:
             strained.add(query.name)
     for area, wanted in asked.items():
         # Steering holds back in the first rounds, so they would make a tight query look free.

@@ -34,6 +34,8 @@ SETTLE_ROUNDS = 3
 WANTING_ROUNDS = 96
 BLURRED_SHARE = 0.05
 """A branch gets more detail if its median sensor's bound is over this share of the range."""
+STRAINED_SHARE = 0.75
+"""A query is strained in a round whose bound is over this share of its `max_error`."""
 STORM_DETAIL, STORM_ROUNDS = 16, 32
 """Enough to learn every sensor twice over. See journal/how-many-sums.md."""
 
@@ -47,7 +49,7 @@ class Situation:
     """The last round that its own base closed, or -1."""
     queries: Sequence[Query]
     strained: Collection[str]
-    """The queries whose bound took most of their `max_error`."""
+    """The queries whose last bound was over `STRAINED_SHARE` of their `max_error`."""
     field: Mapping[str, tuple[NDArray[np.floating], NDArray[np.floating]]]
     """By channel, the mean and bound of each of the area's sensors."""
     crowded: Collection[int] = ()

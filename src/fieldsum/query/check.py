@@ -18,6 +18,12 @@ def check_query(site: Site, query: Query) -> None:
         raise QueryError(": ".join(why_empty(site, query)))
 
 
+def check_name(name: str) -> None:
+    """A saved query is read and cancelled at a URL that holds its name."""
+    if "/" in name or not name.isprintable() or not name.strip(". "):
+        raise QueryError(f"{name!r} cannot be part of a URL: use letters, digits and '-'")
+
+
 def why_empty(site: Site, query: Query) -> tuple[str, str]:
     """The problem with a query that has no members, and a way out."""
     if query.aggregate == "map" and len(members(site, replace(query, aggregate="mean"))):

@@ -2,8 +2,10 @@
 
 import sqlite3
 import time
+import zlib
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
+from itertools import islice
 from pathlib import Path
 
 import structlog
@@ -14,6 +16,7 @@ from fieldsum.protocol.backhaul import Delivery, Orders
 
 log = structlog.get_logger()
 
+_SEAL_BYTES = 4
 _SCHEMA = """
 PRAGMA journal_mode = WAL;
 PRAGMA synchronous = FULL;
@@ -44,33 +47,41 @@ class Journal:
         self._database.close()
 
     def add(self, delivery: Delivery) -> None:
-        self._run("INSERT INTO deliveries (data) VALUES (?)", delivery.encode())
+        self._run("INSERT INTO deliveries (data) VALUES (?)", _sealed(delivery.encode()))
 
     def unconfirmed(self, after: int, limit: int) -> dict[int, Delivery]:
         """The oldest deliveries, by their numbers."""
-        query = "SELECT number, data FROM deliveries WHERE number > ? ORDER BY number LIMIT ?"
-        with self._guarded():
-            rows = self._database.execute(query, (after, limit)).fetchall()
+        rows = islice(self._sound_rows("deliveries", after), limit)
         return {number: Delivery.decode(data) for number, data in rows}
 
     def forget(self, through: int) -> None:
         self._run("DELETE FROM deliveries WHERE number <= ?", through)
 
     def keep_orders(self, orders: Orders) -> None:
-        self._run("REPLACE INTO orders VALUES (?, ?)", orders.area, orders.encode())
+        self._run("REPLACE INTO orders VALUES (?, ?)", orders.area, _sealed(orders.encode()))
 
     def orders(self) -> list[Orders]:
-        return [Orders.decode(data) for data in self._run("SELECT data FROM orders")]
+        return [Orders.decode(data) for _, data in self._sound_rows("orders")]
 
     def keep_kit(self, kit: bytes) -> None:
-        self._run("INSERT INTO kit VALUES (?)", kit)
+        self._run("INSERT INTO kit VALUES (?)", _sealed(kit))
 
     def kit(self) -> bytes | None:
-        return next(iter(self._run("SELECT data FROM kit")), None)
+        return next((data for _, data in self._sound_rows("kit")), None)
 
-    def _run(self, statement: str, *values: int | bytes) -> list[bytes]:
+    def _run(self, statement: str, *values: int | bytes) -> None:
         with self._guarded():
-            return [row[0] for row in self._database.execute(statement, values)]
+            self._database.execute(statement, values)
+
+    def _sound_rows(self, table: str, after: int = -1) -> Iterator[tuple[int, bytes]]:
+        """A damaged delivery is as if never heard. Orders and the kit come again from the store."""
+        query = f"SELECT rowid, data FROM {table} WHERE rowid > ? ORDER BY rowid"
+        with self._guarded(), closing(self._database.execute(query, (after,))) as rows:
+            for number, sealed in rows:
+                if isinstance(sealed, bytes) and sealed == _sealed(data := sealed[:-_SEAL_BYTES]):
+                    yield number, data
+                else:
+                    log.error("a row of the journal is damaged", table=table, row=number)
 
     @contextmanager
     def _guarded(self) -> Iterator[None]:
@@ -89,6 +100,11 @@ class Journal:
         if database := _open(self._path):
             return database
         raise JournalError(f"{self._path}: even a new journal is damaged")
+
+
+def _sealed(data: bytes) -> bytes:
+    """SQLite does not notice a flipped bit inside a value, and it would pass for a true sum."""
+    return data + zlib.crc32(data, 1).to_bytes(_SEAL_BYTES)
 
 
 def _open(path: Path) -> sqlite3.Connection | None:

@@ -21,7 +21,9 @@ def member_folder(config: Config, index: int) -> Path:
 def server_command(config: Config, index: int) -> list[str]:
     """Write the member's settings, and return the command that runs it."""
     path = member_folder(config, index) / "server.conf"
-    replace_file(path, json.dumps(_settings(config, index), indent=1).encode(), mode=0o600)
+    # The server's dialect of JSON has no \u escapes.
+    text = json.dumps(_settings(config, index), indent=1, ensure_ascii=False)
+    replace_file(path, os.fsencode(text), mode=0o600)
     return [_program(), "--config", str(path)]
 
 

@@ -1,0 +1,10 @@
+from fieldsum.engine.catalog import Catalog
+from fieldsum.engine.desk import Desk
+from tests.engine.recording import mean, recording
+
+
+async def test_a_query_that_cannot_be_taken_in_does_not_take_the_next_with_it():
+    desk = Desk(Catalog(recording().site, recording().plan))
+    desk.take_queries([mean("odd", box=("a", "a", "b", "b")), mean("sound")])
+    assert await desk.think(lambda: list(desk.catalog.entries)) == ["sound"]
+    desk.close()
