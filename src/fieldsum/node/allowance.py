@@ -10,7 +10,9 @@ from collections import deque
 from math import inf
 from typing import Final
 
-HOUR_S: Final = 3600.2
+from fieldsum.protocol.plan import HOUR_S
+
+_WINDOW_S: Final = HOUR_S + 0.2
 """A little long, so that a fast crystal cannot shorten it."""
 
 ROUTINE: Final = 0.0
@@ -21,43 +23,35 @@ SPARE_COPY: Final = 0.6
 MINOR: Final = 0.5
 """What a frame is worth: the share of the spare frames beyond which it is not sent."""
 
-AFTER_RESTART: Final = 1.4
-"""A restarted sensor may have spent all its spare frames a moment ago. So it starts with one, for
-the routine frame that it missed, and for an hour has half of its legal air time."""
-REGAINED: Final = 0.7
-"""Over that hour it regains this share of its spare frames. With none, a network that restarts all
-at once cannot wake itself; with all, a loop of restarts overspends (journal/independent-check.md).
-"""
-
 
 class Allowance:
     def __init__(self, duty: float) -> None:
         self.frames: float = inf
         """In any hour."""
-        self._air_limit_s = duty * 3600
+        self._air_limit_s = duty * HOUR_S
         self._air_s = 0.0
         self._sent: deque[tuple[float, float]] = deque()
         self._extras: deque[float] = deque()
-        self._restarted_s = -HOUR_S
+        self._restarted_s = -_WINDOW_S
 
     def forget(self, now_s: float) -> None:
+        """It restarted then, and may have spent everything a moment before.
+
+        So for an hour it sends routine frames only, in half of its legal air time.
+        """
         self._restarted_s = now_s
 
     def affords(self, now_s: float, worth: float) -> bool:
         sent, extras = self._sent, self._extras
-        while sent and sent[0][0] < now_s - HOUR_S:
+        while sent and sent[0][0] < now_s - _WINDOW_S:
             self._air_s -= sent.popleft()[1]
         if len(sent) >= self.frames:
             return False
         if worth == ROUTINE:
             return True
-        while extras and extras[0] < now_s - HOUR_S:
+        while extras and extras[0] < now_s - _WINDOW_S:
             extras.popleft()
-        spare = self.frames * 2 / 3
-        if self._has_forgotten(now_s):
-            regained = REGAINED * spare * (now_s - self._restarted_s) / HOUR_S
-            spare = min(spare, AFTER_RESTART + regained)
-        return len(extras) + 1 <= spare * worth
+        return not self._has_forgotten(now_s) and len(extras) + 1 <= self.frames * 2 / 3 * worth
 
     def spend(self, now_s: float, air_s: float, worth: float) -> bool:
         """Take one frame from the allowance, if there is room for it."""
@@ -71,4 +65,4 @@ class Allowance:
         return True
 
     def _has_forgotten(self, now_s: float) -> bool:
-        return now_s < self._restarted_s + HOUR_S
+        return now_s < self._restarted_s + _WINDOW_S

@@ -1,4 +1,4 @@
-"""What a sensor saves: its repairs to the plan, and its crystal's rate.
+"""What a sensor saves: its repairs to the plan, its crystal's rate, and roughly the round.
 
 No answer depends on it. With old or blank flash a sensor merely takes a few rounds longer to find
 its place, for its neighbours call it until it does.
@@ -15,8 +15,10 @@ from fieldsum.protocol.hardware import Board
 
 RATE_CHANGE: Final = 1e-6
 """Less is not worth a write."""
+ROUNDS_CHANGE: Final = 1000
+"""A search for the time tries the rounds from the saved one, and so many take a moment."""
 
-_RATE: Final = struct.Struct(">d")
+_TIME: Final = struct.Struct(">dI")
 _UPLINK: Final = struct.Struct(">IIIII")
 _CHILD: Final = struct.Struct(">IHII?")
 
@@ -25,11 +27,14 @@ class Flash:
     def __init__(self, board: Board, route: Route, clock: Clock) -> None:
         self._board, self._route, self._clock = board, route, clock
         self._saved_route, self._saved_rate = self._encode_route(), 0.0
+        self.round = 0
+        """One that has certainly begun."""
 
     def restore(self) -> None:
         if not (data := self._board.load()):
             return
-        (self._saved_rate,), self._saved_route = _RATE.unpack_from(data), data[_RATE.size :]
+        self._saved_rate, self.round = _TIME.unpack_from(data)
+        self._saved_route = data[_TIME.size :]
         if self._saved_rate:
             self._clock.rate, self._clock.has_rate = self._saved_rate, True
         moved_round, tree, parent, slot, parent_slot = _UPLINK.unpack_from(self._saved_route)
@@ -38,15 +43,17 @@ class Flash:
 
     def save_route(self) -> None:
         if (route := self._encode_route()) != self._saved_route:
-            self._save(route, self._saved_rate)
+            self._saved_route = route
+            self._save()
 
-    def save_rate(self) -> None:
-        if self._clock.has_rate and abs(self._clock.rate - self._saved_rate) > RATE_CHANGE:
-            self._save(self._saved_route, self._clock.rate)
+    def save_time(self, round_: int) -> None:
+        rate = self._clock.rate if self._clock.has_rate else 0.0
+        if abs(rate - self._saved_rate) > RATE_CHANGE or abs(round_ - self.round) > ROUNDS_CHANGE:
+            self._saved_rate, self.round = rate, round_
+            self._save()
 
-    def _save(self, route: bytes, rate: float) -> None:
-        self._saved_route, self._saved_rate = route, rate
-        self._board.save(_RATE.pack(rate) + route)
+    def _save(self) -> None:
+        self._board.save(_TIME.pack(self._saved_rate, self.round) + self._saved_route)
 
     def _encode_route(self) -> bytes:
         route, uplink = self._route, self._route.uplink

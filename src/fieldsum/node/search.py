@@ -1,78 +1,133 @@
 """Finding the time after a restart.
 
-Only a control frame says which round it is, and they are rare. Listening for a whole round costs as
-much as two days' work. But any frame of sums from a known neighbour says where in the round the
-network is. Its tag cannot be checked without the round, so it is trusted for one thing only: to
-listen just when this sensor's parent would ask for it or call, or a neighbour's would.
+A lost sensor *sweeps*: it listens on one frequency for a whole round, which costs two days' work.
+Any control frame states the time. A neighbour's sums do not, but their slot is in the plan and
+their tag fits one round only, so trying rounds in turn finds it. Between sweeps, which grow ever
+rarer, it relies on its calls (journal/keeping-time.md).
 """
 
 from contextlib import suppress
-from typing import Final
+from typing import Final, NamedTuple
 
-from fieldsum.node.route import Route
+from fieldsum.node.calls import Calls
+from fieldsum.node.voice import PUNCTUAL_S
 from fieldsum.protocol import frames
 from fieldsum.protocol.bits import MalformedFrameError
-from fieldsum.protocol.hardware import PREAMBLE_S, Listen, Step
-from fieldsum.protocol.plan import Air, Part
+from fieldsum.protocol.frames import Frame
+from fieldsum.protocol.hardware import Listen, Send, Step
+from fieldsum.protocol.keys import Keyring
+from fieldsum.protocol.plan import CALLING_FREQUENCY, HOUR_S, Part, Place, SensorKit
 from fieldsum.protocol.sums import MAX_AGE, decode_rolls
 
 SWEEP_ROUNDS: Final = 1.02
-WAIT_ROUNDS: Final = 20
-"""Long enough for the rarest of a parent's calls."""
 LONGEST_REST_ROUNDS: Final = 256
-ASKS: Final = 3
+ROUNDS_TRIED: Final = 2**18
+"""Five years of ten-minute rounds. A false tag fits one of them once in 16,000 times."""
+TAGS_A_SWEEP: Final = 2
+"""So that forgeries cannot keep the processor busy."""
+
+
+class Fix(NamedTuple):
+    """The network's time when a frame started."""
+
+    network_s: float
+    is_rough: bool
 
 
 class Search:
-    def __init__(self, air: Air, parts: tuple[Part, ...], route: Route, now_s: float) -> None:
-        self._air, self._parts, self._route = air, parts, route
-        self.began_s = now_s
-        self._rest_rounds = 1
-        self._sweeps = self._waited_rounds = 0
-        self._round_start_s: float | None = None
-        """By this sensor's own crystal, once a neighbour has shown it."""
+    """All times here are by the sensor's own crystal."""
 
-    def has_seen_life(self) -> bool:
-        return self._round_start_s is not None
+    def __init__(self, kit: SensorKit, part: Part, earliest_round: int, now_s: float) -> None:
+        self._kit, self._part, self._earliest_round = kit, part, earliest_round
+        self._keys = Keyring(kit.keys)
+        call = Frame(frames.KNOCK, frames.LOST, kit.node, part.tree.base, 0)
+        self._call = Send(CALLING_FREQUENCY, frames.seal(call, kit.keys[kit.node]))
+        self._calls, self._nth_call = Calls(kit.air, part, now_s), 1
+        self.began_s = now_s
+        self.called_s: list[float] = []
+        """In the last hour."""
+        self.due_s = self._calls.times_s(self._nth_call)
+        """The copies of its next call that are yet to go."""
+        self._sweeps = 0
+        self._begin_sweep(now_s)
 
     def wake(self, now_s: float) -> Step:
-        if self._round_start_s is not None and self._waited_rounds < WAIT_ROUNDS:
-            self._waited_rounds += 1
-            return self._wait(self._round_start_s + self._waited_rounds * self._air.round_s)
-        self._round_start_s = None
-        # If no landmark answered last time, perhaps none is sending: wait for a call instead.
-        part, self._sweeps = self._route.part, self._sweeps + 1
-        place = part.landmarks[0] if part.landmarks and self._sweeps % 2 else part.place
-        sweep = Listen(place.frequency, now_s, SWEEP_ROUNDS * self._air.round_s)
-        wake_s = now_s + sweep.length_s + self._rest_rounds * self._air.round_s
-        self._rest_rounds = min(3 * self._rest_rounds, LONGEST_REST_ROUNDS)
-        return Step(None, (sweep,), wake_s)
+        if now_s >= self._next_sweep_s - PUNCTUAL_S:
+            self._begin_sweep(now_s)
+        is_calling = now_s >= self.due_s[0] - PUNCTUAL_S
+        if is_calling:
+            self._note_call(now_s)
+        brief = [self._muster, *self._calls.appointments(now_s)]
+        if is_calling and self._part.hears_base:
+            brief.append(self._calls.wait(now_s))
+        windows = (*brief, *_around(self._sweep, brief))
+        return Step(
+            self._call if is_calling else None, windows, min(self.due_s[0], self._next_sweep_s)
+        )
 
-    def overhear(self, started_s: float, data: bytes) -> Step | None:
-        glimpse = frames.glimpse(data)
-        if self._round_start_s is not None or glimpse is None:
+    def hear(self, started_s: float, data: bytes) -> Fix | None:
+        if sums := frames.glimpse(data):
+            return self._fix_by_sums(sums, data)
+        frame, air = frames.unseal(data, self._keys, 0), self._kit.air
+        if frame is None:
             return None
+        if frame.is_call():
+            self._calls.follow(frame.sender, started_s)
+            return None
+        network_s = frame.round * air.round_s + frame.half_tick * air.tick_s / 2
+        return Fix(network_s, not frame.flags & frames.STEADY)
+
+    def next_call_replaces_s(self) -> float:
+        """Its next call stands in for any sums that are due before this."""
+        return min(self.due_s[0], self.began_s + self._nth_call * self._kit.air.round_s)
+
+    def _note_call(self, now_s: float) -> None:
+        self.called_s = [*(at_s for at_s in self.called_s if at_s > now_s - HOUR_S), now_s]
+        del self.due_s[0]
+        if not self.due_s:
+            self._nth_call += 1
+            self.due_s = self._calls.times_s(self._nth_call)
+
+    def _begin_sweep(self, now_s: float) -> None:
+        """Neighbours' sums are likeliest; then its parent's asks; then other lost sensors."""
+        part, round_s = self._part, self._kit.air.round_s
+        landmark = part.landmarks[0] if part.landmarks else part.place
+        frequency = (landmark.frequency, part.place.frequency, CALLING_FREQUENCY)[self._sweeps % 3]
+        self._sweep = Listen(frequency, now_s, SWEEP_ROUNDS * round_s)
+        self._muster = self._calls.muster(round((now_s - self.began_s) / round_s) + 1)
+        rest_rounds = min(3**self._sweeps, LONGEST_REST_ROUNDS)
+        self._next_sweep_s = now_s + (SWEEP_ROUNDS + rest_rounds) * round_s
+        self._sweeps += 1
+        self._tags_left = TAGS_A_SWEEP
+
+    def _fix_by_sums(self, sums: Frame, data: bytes) -> Fix | None:
+        air, place = self._kit.air, self._landmark_of(sums)
+        if place is None or not self._tags_left:
+            return None
+        self._tags_left -= 1
+        rounds = range(self._earliest_round, self._earliest_round + ROUNDS_TRIED)
+        round_ = frames.signed_round(data, self._kit.keys[place.node], rounds)
+        if round_ is None:
+            return None
+        network_s = round_ * air.round_s + place.slot * air.tick_s + air.lead_s
+        return Fix(network_s, not sums.flags & frames.STEADY)
+
+    def _landmark_of(self, sums: Frame) -> Place | None:
+        """The landmark in whose planned slot these sums claim to have started."""
         with suppress(MalformedFrameError):
-            own = decode_rolls(glimpse.body, MAX_AGE)[0]
-            for part in self._parts:
+            own = decode_rolls(sums.body, MAX_AGE)[0]
+            for part in self._kit.parts:
                 for place in part.landmarks:
-                    if place.node & 255 == glimpse.sender and glimpse.tells_time(place, own):
-                        since_s = place.slot * self._air.tick_s + self._air.lead_s
-                        self._round_start_s, self._waited_rounds = started_s - since_s, 0
-                        return self._wait(self._round_start_s)
+                    if place.node & 255 == sums.sender and sums.tells_time(place, own):
+                        return place
         return None
 
-    def _wait(self, start_s: float) -> Step:
-        """Its own parent may be dead, so it also listens for the asks that its landmarks get."""
-        air, part, uplink = self._air, self._route.part, self._route.uplink
-        guard_s = 2e-6 * air.clock_ppm * (self._waited_rounds + 1) * air.round_s
 
-        def window(frequency: int, tick: int, span_s: float = 0.0) -> Listen:
-            opens_s = start_s + tick * air.tick_s - guard_s
-            return Listen(frequency, opens_s, span_s + 2 * guard_s + PREAMBLE_S)
-
-        own = part.place.frequency
-        windows = [window(own, uplink.slot + n * uplink.period) for n in range(1, ASKS + 1)]
-        windows += [window(own, each.place.door, air.tick_s / 2) for each in self._parts]
-        windows += [window(p.frequency, p.slot + part.tree.period) for p in part.landmarks]
-        return Step(None, tuple(windows), start_s + air.round_s)
+def _around(sweep: Listen, brief: list[Listen]) -> list[Listen]:
+    """The sweep, in pieces that leave the receiver free for these windows."""
+    pieces, start_s, end_s = [], sweep.start_s, sweep.start_s + sweep.length_s
+    for window in sorted(brief, key=lambda window: window.start_s):
+        pieces.append(Listen(sweep.frequency, start_s, min(window.start_s, end_s) - start_s))
+        start_s = max(start_s, window.start_s + window.length_s)
+    pieces.append(Listen(sweep.frequency, start_s, end_s - start_s))
+    return [piece for piece in pieces if piece.length_s > 0]

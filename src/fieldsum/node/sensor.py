@@ -22,7 +22,7 @@ from fieldsum.node.flash import Flash
 from fieldsum.node.gathering import TRUNK, Gathering, Watch
 from fieldsum.node.load import Load, take_reading
 from fieldsum.node.route import Route
-from fieldsum.node.search import Search
+from fieldsum.node.search import Fix, Search
 from fieldsum.node.voice import END_OF_PHASE, Errand, Voice
 from fieldsum.node.windows import Windows
 from fieldsum.protocol import frames
@@ -30,10 +30,9 @@ from fieldsum.protocol.bits import MalformedFrameError
 from fieldsum.protocol.frames import Frame, Move, unseal
 from fieldsum.protocol.hardware import Board, Send, Step
 from fieldsum.protocol.keys import Keyring
-from fieldsum.protocol.plan import Place, SensorKit
+from fieldsum.protocol.plan import ASK_BYTES, SENSOR_DUTY, Place, SensorKit
 from fieldsum.protocol.sums import decode_rolls, decode_sections
 
-LEGAL_DUTY: Final = 0.01
 SPARED_ATTEMPTS: Final = 3
 """However late a child is, a sensor keeps this many attempts for its own frame."""
 REASSURANCES: Final = 2
@@ -44,7 +43,7 @@ class Sensor:
     def __init__(self, kit: SensorKit, board: Board) -> None:
         self._kit, self._board, self._keys = kit, board, Keyring(kit.keys)
         home = Move(0, kit.parts[0].tree.number)
-        self._voice = Voice(kit.node, kit.keys[kit.node], kit.air, LEGAL_DUTY, home)
+        self._voice = Voice(kit.node, kit.keys[kit.node], kit.air, SENSOR_DUTY, home)
         self._clock = Clock(kit.air)
         self._windows = Windows(self._voice, self._clock, kit.parts)
         self._route = Route(self._voice, kit.parts)
@@ -77,11 +76,10 @@ class Sensor:
         return self._step(self._voice.run_errands())
 
     def hear(self, now_s: float, started_s: float, frame: bytes) -> Step | None:
-        heard = unseal(frame, self._keys, self._round)
         if search := self._search:
-            if not heard or heard.kind == frames.SUMS:
-                return search.overhear(started_s, frame)
-            self._rejoin(search, heard, started_s)
+            fix = search.hear(started_s, frame)
+            return self._rejoin(search, fix, started_s, now_s) if fix else None
+        heard = unseal(frame, self._keys, self._round)
         if heard is None or heard.sender == self._kit.node:
             return None
         self._voice.now_s = self._clock.network(now_s)
@@ -234,7 +232,7 @@ class Sensor:
     def _end_round(self) -> None:
         self._voice.cancel(END_OF_PHASE, self._kit.node)
         self._route.hunt(can_find_doors=self._clock.steady)
-        self._flash.save_rate()
+        self._flash.save_time(self._round)
         self._gather(self._round + 1)
 
     # Hearing
@@ -296,20 +294,28 @@ class Sensor:
         """Sums made by a false clock would name the wrong round, so none is kept."""
         self._voice.cancel_all()
         self._load = Load(self._kit.air)
-        self._search = Search(self._kit.air, self._kit.parts, self._route, now_s)
+        self._search = Search(self._kit, self._route.part, self._flash.round, now_s)
         return self._search.wake(now_s)
 
-    def _rejoin(self, search: Search, frame: Frame, started_s: float) -> None:
-        voice, self._search = self._voice, None
-        voice.now_s = voice.time_s(frame.round, frame.half_tick)
-        self._clock.restart(started_s, voice.now_s, is_rough=not frame.flags & frames.STEADY)
-        woke_s = self._clock.network(search.began_s)
+    def _rejoin(self, search: Search, fix: Fix, started_s: float, now_s: float) -> Step:
+        """A sensor that has called may be awaited, so its next call comes before its next sums."""
+        voice, clock, self._search = self._voice, self._clock, None
+        clock.restart(started_s, fix.network_s, fix.is_rough)
+        voice.now_s, woke_s = clock.network(now_s), clock.network(search.began_s)
+        if not fix.is_rough:
+            voice.fresh_until_s = fix.network_s + FRESH_S
         voice.allowance.forget(woke_s)
-        if frame.kind == frames.NOTICE and not search.has_seen_life():
-            for child in self._route.children:
-                child.owed = 2  # All around may have restarted together, and be listening now.
-        next_round = voice.next_round_with(self._route.uplink.slot)
-        self._gather(max(next_round, int(woke_s // voice.round_s) + 1))
+        for called_s in search.called_s:
+            voice.allowance.spend(clock.network(called_s), voice.air.on_air_s(ASK_BYTES), ROUTINE)
+        slot, replaced_s = self._route.uplink.slot, clock.network(search.next_call_replaces_s())
+        round_ = max(voice.next_round_with(slot), int(woke_s // voice.round_s) + 1)
+        if search.called_s and voice.sums_time_s(round_, slot) < replaced_s:
+            round_ += 1
+        if voice.sums_time_s(round_, slot) >= replaced_s:
+            for copy, at_s in enumerate(search.due_s):
+                voice.announce(copy, clock.network(at_s), ROUTINE)
+        self._gather(round_)
+        return self._step(None)
 
     def _step(self, send: Send | None) -> Step:
         route, windows = self._route, self._windows

@@ -2,18 +2,19 @@
 
 from collections.abc import Callable
 from functools import partial
-from math import inf
+from math import ceil, inf
 from typing import Final
 
 from fieldsum.node.allowance import Allowance
 from fieldsum.protocol import frames
-from fieldsum.protocol.frames import Frame, Move, seal
+from fieldsum.protocol.frames import Frame, Move, Notice, seal
 from fieldsum.protocol.hardware import Send
-from fieldsum.protocol.plan import Air
+from fieldsum.protocol.plan import CALLING_FREQUENCY, Air
 
 PUNCTUAL_S: Final = 0.0005
 ACK: Final = 4
 END_OF_PHASE: Final = 5
+ANNOUNCEMENT: Final = 6
 _SECOND_OPENING: Final = 8
 """An errand's purpose is one of these, or the kind of frame that it sends."""
 
@@ -74,6 +75,17 @@ class Voice:
         for purpose, half_tick in ((kind, 2 * door), (kind | _SECOND_OPENING, 2 * door + 1)):
             at_s = self.time_s(round_, half_tick)
             self.schedule(purpose, node, at_s, partial(errand, (round_, half_tick)))
+
+    def announce(self, number: int, after_s: float, worth: float) -> None:
+        """State the time to sensors that have lost it. Announcements differ by `number`."""
+        round_ = int(after_s // self.round_s)
+        half_tick = ceil((after_s - round_ * self.round_s) / self.half_tick_s)
+
+        def say() -> Send | None:
+            moment, body = (round_, half_tick), Notice(self.move).encode()
+            return self.say_at(moment, frames.NOTICE, self.node, CALLING_FREQUENCY, worth, body)
+
+        self.schedule(ANNOUNCEMENT, number, self.time_s(round_, half_tick), say)
 
     def next_errand_s(self) -> float:
         soonest_s = inf

@@ -13,6 +13,7 @@ from fieldsum.planner.plan import Plan
 from fieldsum.planner.recipes import FAIRNESS
 from fieldsum.planner.shape import BASE
 from fieldsum.planner.timing import HASTY, PERIOD_S
+from fieldsum.protocol.plan import SENSOR_DUTY
 from fieldsum.site import Site
 
 LISTED = 3
@@ -21,7 +22,6 @@ WORTH_NAMING = 5
 """A relay is named only if at least this many sensors depend on it."""
 CROWDED_BRANCH = 400
 FAIR_WITH_SLACK = 0.8 * FAIRNESS
-LEGAL_DUTY = 0.01
 
 
 class Weakness(NamedTuple):
@@ -98,7 +98,7 @@ def _of_loads(site: Site, plan: Plan, outlook: Outlook) -> Iterator[Weakness]:
         problem = "In some hours the median sensor will be silent, so no share of messages is fair"
         yield Weakness(problem, "shorten round_s to an hour or less")
     duty = messages * (plan.air.frame_s + outlook.frame_bytes * plan.air.byte_s) / 3600
-    if loud := _worst(duty, duty > LEGAL_DUTY):
+    if loud := _worst(duty, duty > SENSOR_DUTY):
         problem = f"The legal 1% of air time is too little for {_sensors(len(loud))}"
         yield Weakness(problem, "lengthen round_s, or add a base", loud)
 

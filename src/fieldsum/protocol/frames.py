@@ -3,10 +3,10 @@
     sums    child to parent, once a round, and again if asked
     ask     parent to child: send that again; or, as an ack, I have it
     notice  to a neighbour's door: the tree in force, your slot, your recipe
-    knock   to a neighbour's door: my parent is gone, adopt me
+    knock   to a neighbour's door: my parent is gone, adopt me; or, as a call, I have lost the time
 
 A frame names its two ends by the low byte of their ids only. The tag settles who sent it. Every
-frame but sums also says when it was sent, which is how a sensor that lost its clock finds it.
+frame but sums and calls also says when it was sent.
 """
 
 from typing import Final, NamedTuple
@@ -28,6 +28,8 @@ FIRST: Final = 2
 """Sums only: sent at the first attempt, so its start tells the time."""
 HEARD: Final = 2
 """Ask or notice: your sums of this round arrived."""
+LOST: Final = 2
+"""Knock only: this is a call. It has no body, and its time is zero."""
 UNSURE: Final = 4
 """Sums only: I have not overheard you lately; tell me if you hear me."""
 ADRIFT: Final = 8
@@ -55,6 +57,9 @@ class Frame(NamedTuple):
     def reply_tick(self) -> int:
         """A knock is answered in the next tick, on the knocker's frequency."""
         return self.half_tick // 2 + 1
+
+    def is_call(self) -> bool:
+        return self.kind == KNOCK and bool(self.flags & LOST)
 
     def tells_time(self, place: Place, own: Section) -> bool:
         """Whether these sums, whose first section is `own`, started in the slot of that place."""
@@ -90,6 +95,12 @@ def glimpse(data: bytes) -> Frame | None:
     if len(data) <= SUMS_OVERHEAD or data[0] >> 6 != SUMS:
         return None
     return Frame(SUMS, data[0], data[1], data[2], 0, 0, data[3:-TAG_BYTES])
+
+
+def signed_round(data: bytes, key: bytes, rounds: range) -> int | None:
+    """The first of those rounds in which that key would have given these sums their tag."""
+    signed, given = data[:-TAG_BYTES], data[-TAG_BYTES:]
+    return next((round_ for round_ in rounds if tag(key, round_, signed) == given), None)
 
 
 class Move(NamedTuple):

@@ -8,13 +8,19 @@ its parent, or for a neighbour that wants to be adopted.
 
 from collections.abc import Mapping
 from dataclasses import dataclass
-from typing import NamedTuple
+from typing import Final, NamedTuple
 
 from fieldsum.protocol.recipe import Recipe, Zone
 
 ASK_BYTES = 13
 TURNAROUND_S = 0.004
 TICK_MARGIN_S = 0.035
+HOUR_S: Final = 3600.0
+SENSOR_DUTY: Final = 0.01
+BASE_DUTY: Final = 0.10
+"""The share of any hour for which the law lets a node send."""
+CALLING_FREQUENCY: Final = 0
+"""Where sensors that have lost the time call for it."""
 MAX_CHILDREN = 3
 """A plan gives a sensor two children where it can, which leaves room to adopt one."""
 

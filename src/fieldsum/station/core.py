@@ -8,6 +8,7 @@ from collections.abc import Callable
 from functools import partial
 from itertools import groupby
 
+from fieldsum.node.allowance import MINOR
 from fieldsum.node.children import Child, Children
 from fieldsum.node.gathering import Gathering
 from fieldsum.node.voice import END_OF_PHASE, Errand, Voice
@@ -17,11 +18,10 @@ from fieldsum.protocol.bits import MalformedFrameError
 from fieldsum.protocol.frames import Frame, Move, unseal
 from fieldsum.protocol.hardware import Send, Step
 from fieldsum.protocol.keys import Keyring
-from fieldsum.protocol.plan import BaseKit, BasePart
+from fieldsum.protocol.plan import BASE_DUTY, TURNAROUND_S, BaseKit, BasePart
 from fieldsum.protocol.recipe import Recipe
 from fieldsum.protocol.sums import decode_sections, encode_sections
 
-LEGAL_DUTY = 0.10
 ACKS = 4
 """A child that hears none carries its sums again, which costs it far more than an ack costs us."""
 KNOCK_TOLERANCE_S = 2.0
@@ -34,7 +34,7 @@ class Station:
         self._areas = {branch: area for part in kit.parts for branch, area in part.areas.items()}
         self._orders: dict[int, Orders] = {}
         move = Move(0, kit.parts[0].tree.number)
-        self._voice = Voice(kit.node, kit.keys[kit.node], kit.air, LEGAL_DUTY, move)
+        self._voice = Voice(kit.node, kit.keys[kit.node], kit.air, BASE_DUTY, move)
         self._voice.flags = frames.STEADY
         self._take_part(kit.parts[0])
         self._gathering: Gathering | None = None
@@ -67,6 +67,8 @@ class Station:
         try:
             if heard.kind == frames.SUMS:
                 self._hear_sums(heard)
+            elif heard.is_call():
+                self._voice.announce(0, now_s + TURNAROUND_S, MINOR)
             elif heard.kind == frames.KNOCK:
                 self._hear_knock(heard, started_s)
         except MalformedFrameError:
