@@ -110,16 +110,20 @@ class Rig:
         sections = (s for d in frames for s in decode_rolls(d.payload, round_))
         return {version for section in sections for version, _ in section.rolls()}
 
-    def busiest_over_median(self) -> float:
-        """In the worst hour, over the sensors that were up for all of it."""
-        sensors, minutes = self.site.sensor_count, int(self.round * self.site.round_s // 60)
+    def sent_by_hour(self) -> np.ndarray:
+        """Each sensor's frames, in the hour that starts at each minute."""
+        minutes = int(self.round * self.site.round_s // 60)
         sent = np.zeros((minutes + 2, self.site.node_count))
         for log in self.logs:
             np.add.at(sent, ((log.time_s // 60).astype(int) + 1, log.sender), 1)
-        sent = sent.cumsum(axis=0)[:, :sensors]
-        worst = 0.0
-        for first in range(minutes - 59):
-            hour, up = sent[first + 60] - sent[first], np.ones(self.site.node_count, bool)
+        sent = sent.cumsum(axis=0)[: minutes + 1, : self.site.sensor_count]
+        return sent[60:] - sent[:-60]
+
+    def busiest_over_median(self) -> float:
+        """In the worst hour, over the sensors that were up for all of it."""
+        sensors, worst = self.site.sensor_count, 0.0
+        for first, hour in enumerate(self.sent_by_hour()):
+            up = np.ones(self.site.node_count, bool)
             for fault in self.world.faults:
                 during = fault.at_s < 60 * (first + 60) and fault.until_s >= 60 * first
                 if fault.kind in POWER_FAULTS and during:

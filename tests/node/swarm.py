@@ -3,7 +3,7 @@
     python -m tests.node.swarm FIRST_SEED [LAST_SEED] [--cores N]
 
 For each seed: every sum that the engine believes must match the truth, none may be disbelieved, no
-reading may be in two, and no sensor may send over three times the median.
+reading may be in two, and no sensor may send over three times the median or over its allowance.
 """
 
 import argparse
@@ -46,6 +46,8 @@ def run_seed(seed: int) -> Outcome:
         assert not complaints, complaints[0]
         fairness = rig.busiest_over_median()
         assert fairness <= 3, f"a sensor sent {fairness:.2f} times the median"
+        most, allowed = rig.sent_by_hour().max(initial=0), rig.plan.branches[0].recipe.allowance
+        assert most <= allowed, f"a sensor sent {most:.0f} frames in an hour, over its {allowed}"
     except Exception as error:
         return Outcome(seed, f"{error!r}; to replay it: python -m tests.node.swarm {seed}")
     probed = np.any(list(rig.site.carries.values()), axis=0).sum()

@@ -121,6 +121,36 @@ def test_a_network_that_restarts_all_at_once_wakes_itself():
     assert rig.busiest_over_median() <= 3
 
 
+def test_a_restarted_sensor_reads_the_round_from_a_neighbours_sums():
+    rig = Rig.ladder(SENSORS, reach=4).run(3)
+    rig.drop(lambda kind, _, receiver: receiver == FARTHEST and kind != SUMS)
+    fail(rig, "restart", FARTHEST, 3.7, down_s=5)
+    assert FARTHEST in rig.run(3).heard(5)
+
+
+def test_one_answered_call_wakes_sensors_whose_sweeps_have_grown_rare():
+    rig, round_s = Rig.ladder(SENSORS).run(3), 600
+    rig.network.field.add_fault(Fault("restart", 3.5 * round_s, tuple(EVERYONE), down_s=5))
+    fail(rig, "base_outage", SENSORS, 3.4, down_s=19 * round_s)
+    assert rig.run(25).heard(27) == EVERYONE
+
+
+def test_the_median_holds_while_most_sensors_have_lost_the_time_and_hear_nothing(rig):
+    lost = tuple(range(4, SENSORS))
+    rig.network.field.add_fault(Fault("restart", 3.5 * rig.site.round_s, lost, down_s=5))
+    rig.drop(lambda _, __, receiver: receiver in lost)
+    hours_since = rig.run(20).sent_by_hour()[36:]
+    assert 3 * hours_since[:, lost].min() >= hours_since.max()
+
+
+def test_a_restart_does_not_renew_a_spent_allowance(rig):
+    relay = rig.path(FARTHEST)[2]
+    rig.drop(lambda kind, sender, _: kind == SUMS and sender >= relay)
+    for at_round in (6.5, 9.5, 18.5):
+        fail(rig, "restart", relay, at_round, down_s=1)
+    assert rig.run(24).sent_by_hour().max() == rig.plan.branches[0].recipe.allowance
+
+
 def test_a_restarted_sensor_recovers_from_a_recording_of_an_old_notice():
     rig, recorded = Rig.ladder(SENSORS, rounds=60), []
     field = rig.network.field

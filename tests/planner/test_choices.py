@@ -168,13 +168,6 @@ def test_a_round_too_short_for_the_depth_is_reported():
     assert "round is too short" in find_weaknesses(site, plan, outlook(site, plan, []))[0].problem
 
 
-def test_a_round_longer_than_an_hour_is_reported():
-    site = replace(placed(line(4), [(0, 0)]), round_s=7200)
-    plan = make_plan(site, [])
-    found = find_weaknesses(site, plan, outlook(site, plan, []))
-    assert any("median sensor will be silent" in weakness.problem for weakness in found)
-
-
 def test_a_damaged_plan_is_refused():
     with pytest.raises(FieldsumError, match="damaged"):
         decode_plan(encode_plan(planned("chain")[2])[:-40])

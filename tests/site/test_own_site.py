@@ -61,7 +61,7 @@ def test_a_minimum_between_two_steps_does_not_shift_the_readings(tmp_path):
         ("site.json", '"tx_mA"', '"tx_ma"', "site.json: radio.tx_mA is missing"),
         ("site.json", '"step": 0.1', '"step": 0', "channels.moisture.step must be more than 0"),
         ("site.json", '"step": 0.1', '"step": 1e9', "step must fit between min and max"),
-        ("site.json", '"round_s": 600', '"round_s": 600000000', "round_s must be at most"),
+        ("site.json", '"round_s": 600', '"round_s": 7200', "round_s must be at most 3600"),
         ("site.json", "2027-03", "March", "start must be a time"),
     ],
 )

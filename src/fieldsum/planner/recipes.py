@@ -71,4 +71,4 @@ def installed_mix(channel: Channel, demand: Demand) -> Mix:
 
 def allowance(copies: int, round_s: float) -> int:
     """Three times what every living sensor is sure to send in any hour."""
-    return FAIRNESS * copies * max(int(3600 / round_s), 1)
+    return FAIRNESS * copies * int(3600 / round_s)

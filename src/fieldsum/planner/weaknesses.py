@@ -94,9 +94,6 @@ def _of_loads(site: Site, plan: Plan, outlook: Outlook) -> Iterator[Weakness]:
     if busy := _worst(messages, messages > FAIR_WITH_SLACK * np.median(messages)):
         problem = f"The fair share of messages will cut short the retries of {_sensors(len(busy))}"
         yield Weakness(problem, "add relays to shorten their links", busy)
-    if site.round_s > 3600:
-        problem = "In some hours the median sensor will be silent, so no share of messages is fair"
-        yield Weakness(problem, "shorten round_s to an hour or less")
     duty = messages * (plan.air.frame_s + outlook.frame_bytes * plan.air.byte_s) / 3600
     if loud := _worst(duty, duty > SENSOR_DUTY):
         problem = f"The legal 1% of air time is too little for {_sensors(len(loud))}"

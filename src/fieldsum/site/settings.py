@@ -21,7 +21,7 @@ _RADIO_KEYS = (
     "clock_ppm",
 )
 # Far beyond any real site. Past these, a slip of the keyboard would overflow the plan's integers.
-_LONGEST_ROUND_S = 31 * 86_400
+_LONGEST_ROUND_S = 3600
 _LONGEST_FRAME_BYTES = _MOST_FREQUENCIES = _WORST_CLOCK_PPM = 65_535
 _MOST_STEPS = 2**32
 
@@ -74,6 +74,13 @@ def read_settings(path: Path) -> dict[str, Any]:
     radio, channels = top.within("radio"), top.within("channels")
     if not channels.values:
         raise top.error("channels", "must name at least one channel")
+    round_s = top.above("round_s")
+    if round_s > _LONGEST_ROUND_S:
+        raise top.error(
+            "round_s",
+            f"must be at most {_LONGEST_ROUND_S}: in an hour without a round most sensors would be "
+            "silent, and the rest over three times the median. A query can still ask less often",
+        )
     try:
         start = datetime.fromisoformat(top.text("start"))
     except ValueError:
@@ -82,7 +89,7 @@ def read_settings(path: Path) -> dict[str, Any]:
         "name": top.text("name"),
         "crs": top.text("crs"),
         "start": start.astimezone(UTC) if start.tzinfo else start.replace(tzinfo=UTC),
-        "round_s": top.above("round_s", most=_LONGEST_ROUND_S),
+        "round_s": round_s,
         "channels": tuple(_channel(name, channels.within(name)) for name in channels.values),
         "radio": Radio(
             max_frame_bytes=int(
