@@ -11,7 +11,7 @@ import uvloop
 
 from benchmarks.national.recording import Tape
 from fieldsum.config import Config
-from fieldsum.protocol.modem import Call, Reply
+from fieldsum.protocol.modem import Call, Reply, modem_key
 
 CLOSING = 0.4
 """When in a round the bases close it."""
@@ -28,24 +28,26 @@ def play(config: Config, round_s: float, tapes: dict[int, Tape]) -> None:
 
 async def _play(config: Config, round_s: float, base: int, tape: Tape) -> None:
     address, closings = config.base(base), {n: r for r, n in enumerate(tape.closing_calls)}
+    key = modem_key(config.network_secret(), base)
     with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as link:
         link.setblocking(False)
         link.connect((address.host, address.port))
         for number, call in enumerate(tape.calls):
-            await config.clock.sleep_until(Call.decode(call).now_s // round_s * round_s)
+            await config.clock.sleep_until(call.now_s // round_s * round_s)
             if number in closings:
                 await config.clock.sleep_until((closings[number] + CLOSING) * round_s)
-            await _exchange(link, number, call)
+            await _exchange(link, call, key)
 
 
-async def _exchange(link: socket.socket, number: int, call: bytes) -> None:
+async def _exchange(link: socket.socket, call: Call, key: bytes) -> None:
     loop = asyncio.get_running_loop()
     while True:
         with suppress(TimeoutError):
             async with asyncio.timeout(_REPEAT_S):
                 with suppress(ConnectionRefusedError):
-                    link.send(call)
-                    while Reply.decode(await loop.sock_recv(link, _LARGEST_REPLY)).number != number:
-                        pass
-                    return
+                    link.send(call.encode(key))
+                    while True:
+                        reply = Reply.decode(await loop.sock_recv(link, _LARGEST_REPLY), key)
+                        if reply.number == call.number:
+                            return
                 await asyncio.Future()

@@ -36,7 +36,7 @@ _shared: tuple[Workload, Plan]
 class Tape:
     """One base."""
 
-    calls: list[bytes] = field(default_factory=list)
+    calls: list[Call] = field(default_factory=list)
     closing_calls: list[int] = field(default_factory=list)
     """For each round, the index of the call that closes it."""
     deliveries: dict[int, list[Delivery]] = field(default_factory=lambda: defaultdict(list))
@@ -74,7 +74,7 @@ class _TapedStation:
         return self._station.hear(now_s, started_s, frame)
 
     def _note(self, *call) -> None:
-        self._tape.calls.append(Call(len(self._tape.calls), *call).encode())
+        self._tape.calls.append(Call(len(self._tape.calls), *call))
 
     def _deliver(self, delivery: Delivery) -> None:
         self._tape.deliveries[delivery.round].append(delivery)

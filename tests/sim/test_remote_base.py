@@ -7,12 +7,13 @@ from threading import Thread
 import pytest
 
 from fieldsum.protocol.hardware import Send
-from fieldsum.protocol.modem import Call, Kind, Modem, ModemError
+from fieldsum.protocol.modem import Call, Kind, Modem, ModemError, Reply, modem_key
 from fieldsum.sim import remote_base
 from fieldsum.sim.remote_base import RemoteBase
 from tests.sim.bench import Scripted
 
 POLL_S = 3.0
+KEY = modem_key(b"secret", 9)
 
 
 class Computer:
@@ -30,7 +31,7 @@ class Computer:
             self.stations.append(Scripted([(50.0, 2, b"ask")]))
             return self.stations[-1]
 
-        self.modem = Modem(make_station)
+        self.modem = Modem(make_station, KEY)
 
     def _serve(self):
         while (received := self.socket.recvfrom(2048))[0]:
@@ -50,7 +51,7 @@ class Computer:
 def link(monkeypatch):
     monkeypatch.setattr(remote_base, "PATIENCE_S", 60.0)
     with closing(Computer()) as computer:
-        base = RemoteBase(9, *computer.socket.getsockname(), POLL_S)
+        base = RemoteBase(9, *computer.socket.getsockname(), KEY, POLL_S)
         with closing(base):
             assert base.start(0.0, True).wake_s == 50.0
             yield computer, base
@@ -85,8 +86,16 @@ def test_a_silent_base_is_an_outage_until_it_answers(link, monkeypatch):
 
 
 @pytest.mark.parametrize(
-    "data", [b"", b"short", Call(1, Kind.WAKE, 0.0).encode().replace(b"\1", b"\7")]
+    "data",
+    [
+        b"",
+        b"short",
+        Call(1, 7, 0.0).encode(KEY),
+        Call(1, Kind.START, 1e9).encode(modem_key(b"a guess", 9)),
+        Call(1, Kind.START, 1e9).encode(modem_key(b"secret", 8)),
+        Reply(1, 0, frame=bytes(20)).encode(KEY),
+    ],
 )
-def test_rubbish_is_not_a_call(data):
+def test_neither_rubbish_nor_a_stranger_can_call_a_base(data):
     with pytest.raises(ModemError):
-        Modem(Scripted).answer(data)
+        Modem(Scripted, KEY).answer(data)

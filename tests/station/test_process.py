@@ -12,7 +12,7 @@ from fieldsum.node.sensor import Sensor
 from fieldsum.planner.install import make_plan
 from fieldsum.ports import free_ports
 from fieldsum.protocol.backhaul import Delivery, Orders
-from fieldsum.protocol.modem import Call, Kind, Outcome, Reply
+from fieldsum.protocol.modem import Call, Kind, Outcome, Reply, modem_key
 from fieldsum.sim.examples.build import make_workload
 from fieldsum.sim.examples.catalogue import example
 from fieldsum.sim.field import Field
@@ -24,6 +24,7 @@ DAY = 144
 WORKLOAD = make_workload(example("tiny", sensors=20, bases=1, rounds=DAY))
 PLAN = make_plan(WORKLOAD.site, WORKLOAD.queries)
 [BASE] = WORKLOAD.site.bases
+KEY = bytes(32)
 
 
 class Wire:
@@ -34,11 +35,11 @@ class Wire:
         radio.connection_made(self)
 
     def sendto(self, data, _):
-        self.reply = Reply.decode(data)
+        self.reply = Reply.decode(data, KEY)
 
     def call(self, *fields) -> Reply | None:
         self.number, self.reply = self.number + 1, None
-        self.radio.datagram_received(Call(self.number, *fields).encode(), None)
+        self.radio.datagram_received(Call(self.number, *fields).encode(KEY), None)
         return self.reply
 
     def start(self, now_s, clock_is_set):
@@ -87,7 +88,7 @@ async def test_a_day_without_backhaul_reaches_the_store_whole_and_in_order(confi
     async with running_store(config) as store:
         await install_planned(store, PLAN, [])
     secret = config.network_secret()
-    wire = Wire(RadioSide(PLAN.base_kit(BASE, secret), journal))
+    wire = Wire(RadioSide(PLAN.base_kit(BASE, secret), journal, KEY))
 
     def make_sensor(sensor, board):
         return Sensor(PLAN.sensor_kit(sensor, secret), board)
@@ -109,18 +110,18 @@ async def test_orders_and_kit_are_kept_for_a_restart_without_the_store(config, j
             await store.orders.replace(Orders(BASE), Orders(BASE, issued_round=3))
             await until(lambda: journal.orders() == [Orders(BASE, issued_round=3)])
 
-    replies = []
+    replies, key = [], modem_key(config.network_secret(), BASE)
 
     class Listener(asyncio.DatagramProtocol):
         def datagram_received(self, data, _):
-            replies.append(Reply.decode(data))
+            replies.append(Reply.decode(data, key))
 
     address = config.base(BASE).host, config.base(BASE).port
     modem, _ = await asyncio.get_running_loop().create_datagram_endpoint(Listener, ("127.0.0.1", 0))
 
     def answered():
         modem.sendto(b"rubbish", address)
-        modem.sendto(Call(1, Kind.START, 0.0).encode(), address)
+        modem.sendto(Call(1, Kind.START, 0.0).encode(key), address)
         return replies
 
     with closing(modem):
@@ -130,7 +131,7 @@ async def test_orders_and_kit_are_kept_for_a_restart_without_the_store(config, j
 
 def test_a_base_that_cannot_write_stays_silent_and_keeps_what_it_had(journal, capsys):
     journal.add(earlier := Delivery(BASE, BASE, 0, 1, b"sums"))
-    wire = Wire(RadioSide(PLAN.base_kit(BASE, b"secret"), journal))
+    wire = Wire(RadioSide(PLAN.base_kit(BASE, b"secret"), journal, KEY))
     reply = wire.call(Kind.START, 0.0)
     with no_room():
         while reply:

@@ -1,12 +1,15 @@
 """The link between a base's computer and its radio modem: one datagram each way for each call.
 
 The modem keeps the time and the timer, so the computer's own delays cannot move a frame out of its
-tick. Calls are numbered, and the modem repeats one until it has the reply.
+tick. Calls are numbered, and the modem repeats one until it has the reply. A base believes the
+time that it is told, so every datagram is signed, with a key that no sensor holds.
 """
 
 import struct
 from collections.abc import Callable
 from enum import IntEnum
+from hashlib import blake2s
+from hmac import compare_digest
 from typing import NamedTuple, Self
 
 from fieldsum.errors import FieldsumError
@@ -14,6 +17,7 @@ from fieldsum.protocol.hardware import Node, Send, Step
 
 _CALL = struct.Struct(">QBdd")
 _REPLY = struct.Struct(">QBdH")
+_TAG_BYTES = 16
 
 
 class ModemError(FieldsumError):
@@ -41,11 +45,13 @@ class Call(NamedTuple):
     started_s: float = 0.0
     frame: bytes = b""
 
-    def encode(self) -> bytes:
-        return _CALL.pack(self.number, self.kind, self.now_s, self.started_s) + self.frame
+    def encode(self, key: bytes) -> bytes:
+        head = _CALL.pack(self.number, self.kind, self.now_s, self.started_s)
+        return _signed(head + self.frame, key, b"call")
 
     @classmethod
-    def decode(cls, data: bytes) -> Self:
+    def decode(cls, datagram: bytes, key: bytes) -> Self:
+        data = _checked(datagram, key, b"call")
         try:
             number, kind, now_s, started_s = _CALL.unpack_from(data)
             return cls(number, Kind(kind), now_s, started_s, data[_CALL.size :])
@@ -74,11 +80,13 @@ class Reply(NamedTuple):
             return Step(Send(self.frequency, self.frame), (), self.wake_s)
         return Step(None, (), self.wake_s) if self.outcome == Outcome.STEP else None
 
-    def encode(self) -> bytes:
-        return _REPLY.pack(self.number, self.outcome, self.wake_s, self.frequency) + self.frame
+    def encode(self, key: bytes) -> bytes:
+        head = _REPLY.pack(self.number, self.outcome, self.wake_s, self.frequency)
+        return _signed(head + self.frame, key, b"reply")
 
     @classmethod
-    def decode(cls, data: bytes) -> Self:
+    def decode(cls, datagram: bytes, key: bytes) -> Self:
+        data = _checked(datagram, key, b"reply")
         try:
             number, outcome, wake_s, frequency = _REPLY.unpack_from(data)
             return cls(number, Outcome(outcome), wake_s, frequency, data[_REPLY.size :])
@@ -89,8 +97,8 @@ class Reply(NamedTuple):
 class Modem:
     """The computer's end of the link. Each START makes a fresh station."""
 
-    def __init__(self, make_station: Callable[[], Node]) -> None:
-        self._make_station = make_station
+    def __init__(self, make_station: Callable[[], Node], key: bytes) -> None:
+        self._make_station, self._key = make_station, key
         self._station: Node | None = None
         self._last_call: bytes | None = None
         self._last_reply = b""
@@ -98,7 +106,7 @@ class Modem:
     def answer(self, data: bytes) -> bytes:
         """The reply to a datagram. A repeated call gets the same reply, and is not made twice."""
         if data != self._last_call:
-            self._last_reply = self._make(Call.decode(data)).encode()
+            self._last_reply = self._make(Call.decode(data, self._key)).encode(self._key)
             self._last_call = data
         return self._last_reply
 
@@ -111,3 +119,18 @@ class Modem:
         if call.kind == Kind.WAKE:
             return Reply.of(call.number, self._station.wake(call.now_s))
         return Reply.of(call.number, self._station.hear(call.now_s, call.started_s, call.frame))
+
+
+def modem_key(secret: bytes, base: int) -> bytes:
+    return blake2s(base.to_bytes(4), key=blake2s(secret).digest(), person=b"modem").digest()
+
+
+def _signed(data: bytes, key: bytes, role: bytes) -> bytes:
+    return data + blake2s(data, key=key, person=role, digest_size=_TAG_BYTES).digest()
+
+
+def _checked(datagram: bytes, key: bytes, role: bytes) -> bytes:
+    data = datagram[:-_TAG_BYTES]
+    if not compare_digest(datagram, _signed(data, key, role)):
+        raise ModemError(f"a datagram of {len(datagram)} bytes is not signed with this base's key")
+    return data

@@ -17,6 +17,7 @@ from fieldsum.config import Config, Simulation
 from fieldsum.disk import replace_file
 from fieldsum.node.sensor import Sensor
 from fieldsum.planner.plan import Plan
+from fieldsum.protocol.modem import modem_key
 from fieldsum.sim.demo import Demo
 from fieldsum.sim.field import Field
 from fieldsum.sim.meter import RoundLog
@@ -57,7 +58,8 @@ class Host:
         secret, owner = config.network_secret(), divide(site, len(simulation.hosts))
         addresses = [config.base(base) for base in site.bases if owner[base] == index]
         self._bases = {
-            at.id: RemoteBase(at.id, at.host, at.port, self._stride_s) for at in addresses
+            at.id: RemoteBase(at.id, at.host, at.port, modem_key(secret, at.id), self._stride_s)
+            for at in addresses
         }
         self.demo = Demo(site, world, self._folder / "storms")
         self.field = Field(

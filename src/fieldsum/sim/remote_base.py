@@ -20,9 +20,10 @@ log = structlog.get_logger()
 class RemoteBase:
     """A base that does not answer has lost power. It is started afresh once it answers again."""
 
-    def __init__(self, base: int, host: str, port: int, poll_s: float) -> None:
+    def __init__(self, base: int, host: str, port: int, key: bytes, poll_s: float) -> None:
         """While it is silent it is tried every `poll_s` of the site's time, without waiting."""
         self._base, self._address, self._poll_s = base, (host, port), poll_s
+        self._key = key
         self._socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
         self._number = time.time_ns()
         self._is_up = True
@@ -63,7 +64,7 @@ class RemoteBase:
         self, kind: Kind, now_s: float, started_s: float = 0.0, frame: bytes = b""
     ) -> bytes:
         self._number += 1
-        return Call(self._number, kind, now_s, started_s, frame).encode()
+        return Call(self._number, kind, now_s, started_s, frame).encode(self._key)
 
     def _exchange(self, call: bytes) -> Reply | None:
         with suppress(OSError):
@@ -77,7 +78,7 @@ class RemoteBase:
     def _read(self, wait_s: float) -> Reply | None:
         self._socket.settimeout(wait_s)
         try:
-            return Reply.decode(self._socket.recv(LARGEST_DATAGRAM))
+            return Reply.decode(self._socket.recv(LARGEST_DATAGRAM), self._key)
         except (TimeoutError, BlockingIOError, ModemError):
             return None
 

@@ -14,7 +14,7 @@ import structlog
 from fieldsum.config import Config
 from fieldsum.errors import FieldsumError
 from fieldsum.protocol.backhaul import Delivery
-from fieldsum.protocol.modem import Modem, ModemError
+from fieldsum.protocol.modem import Modem, ModemError, modem_key
 from fieldsum.protocol.plan import BaseKit
 from fieldsum.station.core import Station
 from fieldsum.station.journal import Journal, JournalError
@@ -36,10 +36,11 @@ async def run_base(config: Config, base: int) -> None:
         if stored is None:
             stored = await insist(partial(_fetch_kit, config, base))
             journal.keep_kit(stored)
-        kit = decode_kit(stored, config.network_secret())
+        secret = config.network_secret()
+        radio = RadioSide(decode_kit(stored, secret), journal, modem_key(secret, base))
         try:
-            transport, radio = await asyncio.get_running_loop().create_datagram_endpoint(
-                lambda: RadioSide(kit, journal), local_addr=(address.interface, address.port)
+            transport, _ = await asyncio.get_running_loop().create_datagram_endpoint(
+                lambda: radio, local_addr=(address.interface, address.port)
             )
         except OSError as error:
             raise FieldsumError(f"base {base} cannot listen on {address}: {error}") from None
@@ -50,11 +51,11 @@ async def run_base(config: Config, base: int) -> None:
 class RadioSide(asyncio.DatagramProtocol):
     """Answers the modem's calls."""
 
-    def __init__(self, kit: BaseKit, journal: Journal) -> None:
-        self.kit, self.journal = kit, journal
+    def __init__(self, kit: BaseKit, journal: Journal, key: bytes) -> None:
+        self.kit, self.journal, self._key = kit, journal, key
         self.round_closed = asyncio.Event()
         self.station: Station | None = None
-        self._modem = Modem(self._make_station)
+        self._modem = Modem(self._make_station, key)
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.DatagramTransport, transport)
@@ -67,7 +68,7 @@ class RadioSide(asyncio.DatagramProtocol):
         except JournalError as error:
             # Unacknowledged, the frame stays with its sender, as if this base had lost power.
             log.error("a frame could not be journalled", reason=str(error))
-            self._modem = Modem(self._make_station)
+            self._modem = Modem(self._make_station, self._key)
 
     def _make_station(self) -> Station:
         self.station = Station(self.kit, self._deliver)
