@@ -151,6 +151,20 @@ def test_a_restart_does_not_renew_a_spent_allowance(rig):
     assert rig.run(24).sent_by_hour().max() == rig.plan.branches[0].recipe.allowance
 
 
+def test_a_sensor_that_hears_nothing_for_days_drifts_away_and_finds_the_time_again():
+    rig = Rig.ladder(3, rounds=1700)
+    rig.is_steered = False
+    rig.drop(lambda _, __, receiver: receiver == 2)
+    rig.run(1000).drop(None)
+    assert 2 in rig.run(700).heard(1699)
+
+
+def test_a_base_that_hears_nothing_closes_no_round_until_it_does(rig):
+    rig.drop(lambda _, __, receiver: receiver == SENSORS)
+    rig.run(3).drop(None)
+    assert [d.round for d in rig.run(1).deliveries if d.closes_round] == [0, 1, 2, 6]
+
+
 def test_a_restarted_sensor_recovers_from_a_recording_of_an_old_notice():
     rig, recorded = Rig.ladder(SENSORS, rounds=60), []
     field = rig.network.field

@@ -29,6 +29,8 @@ FRESH_S: Final = 20.0
 SUSPECT_ROUNDS: Final = 32
 """A restarted sensor takes the time from one frame, which may be a recording. If no later frame
 agrees within this long, the time is given up."""
+LONGEST_FREE_S: Final = WIDER_GUARD_S / (1e-6 * RESIDUAL_PPM)
+"""Unset for so long, about 12 days, even a steady clock may have drifted out of every window."""
 SHORTEST_BASELINE_ROUNDS: Final = 0.8
 LONGEST_BASELINE_S: Final = 3 * 3600.0
 
@@ -55,8 +57,9 @@ class Clock:
         if not is_rough:
             self.set(local_s, network_s)
 
-    def is_suspect(self, network_s: float) -> bool:
-        return network_s > self._unconfirmed_s + self._suspect_after_s
+    def is_lost(self, network_s: float) -> bool:
+        is_suspect = network_s > self._unconfirmed_s + self._suspect_after_s
+        return is_suspect or network_s > self._network_s + LONGEST_FREE_S
 
     def network(self, local_s: float) -> float:
         return self._network_s + (local_s - self._local_s) * self.rate

@@ -71,7 +71,7 @@ class Sensor:
         if self._search:
             return self._search.wake(now_s)
         self._voice.now_s = self._clock.network(now_s)
-        if self._clock.is_suspect(self._voice.now_s):
+        if self._clock.is_lost(self._voice.now_s):
             return self._begin_search(now_s)
         return self._step(self._voice.run_errands())
 

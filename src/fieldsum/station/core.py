@@ -39,6 +39,8 @@ class Station:
         self._take_part(kit.parts[0])
         self._gathering: Gathering | None = None
         self._heard: set[tuple[int, int]] = set()
+        self._seems_deaf = False
+        """No frame has come since the last round closed, not even one meant for another."""
 
     def obey(self, orders: Orders) -> None:
         """They take effect when the base's door next opens."""
@@ -58,6 +60,7 @@ class Station:
         return self._step(send)
 
     def hear(self, now_s: float, started_s: float, frame: bytes) -> Step | None:
+        self._seems_deaf = False
         if frame[2:3] != bytes([self._kit.node & 255]):
             return None
         heard = unseal(frame, self._keys, int(started_s // self._kit.air.round_s))
@@ -114,11 +117,14 @@ class Station:
         self._end_phase_at(round_, tree.closing, partial(self._close_round, gathering))
 
     def _close_round(self, gathering: Gathering) -> None:
+        """A base that hears nothing keeps quiet, so that the engine finds its area a refuge."""
         gathering.close()
         self._gathering = None
         base, guest = self._kit.node, self._part.tree.guest
-        for area in (base,) if guest is None else (base, guest):
-            self._deliver(Delivery(area, base, gathering.round, base))
+        if not self._seems_deaf:
+            for area in (base,) if guest is None else (base, guest):
+                self._deliver(Delivery(area, base, gathering.round, base))
+        self._seems_deaf = bool(self._part.children)
         opening = partial(self._open_door, gathering.round + 1)
         self._end_phase_at(gathering.round, self._part.door, opening)
 
