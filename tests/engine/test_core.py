@@ -136,6 +136,18 @@ def test_stranded_sums_revise_only_the_queries_that_gain_from_them(story, rounds
     assert [len(story.answers(name, 3)) for name in ("all", "west")] == [2, 1]
 
 
+@pytest.mark.parametrize("wrong_round", [5, 1000])
+def test_a_base_whose_clock_was_briefly_ahead_is_still_waited_for(story, wrong_round):
+    story.play(range(3))
+    story.engine.deliver(Delivery(story.east, story.east, wrong_round, story.east))
+    story.play([3])
+    story.engine.crash()
+    story.engine.restart(3.9 * ROUND_S)
+    story.play(range(4, 8))
+    for round_ in range(3, 8):
+        assert [answer.status for answer in story.answers("east", round_)] == ["ok"]
+
+
 def test_deliveries_that_come_twice_change_nothing(story):
     once = Story()
     once.play(range(5))

@@ -23,6 +23,8 @@ class Ledger:
         self._recipes = Orders(area)
         self.closed_round: dict[int, int] = {}
         """For each base, the last round that it has closed for this area."""
+        self._closings: dict[int, list[int]] = defaultdict(list)
+        """For each base, the rounds that it has said are closed, and that are not yet believed."""
 
     def add(self, delivery: Delivery) -> bool:
         """False if it is here already, as when a base sends again after a lost confirmation."""
@@ -31,9 +33,17 @@ class Ledger:
         self._rounds[delivery.round][delivery] = self._arrivals
         self._arrivals += 1
         if delivery.closes_round:
-            before = self.closed_round.get(delivery.base, -1)
-            self.closed_round[delivery.base] = max(before, delivery.round)
+            # A base that closes an earlier round after a later one has had its clock put right.
+            earlier = [r for r in self._closings[delivery.base] if r < delivery.round]
+            self._closings[delivery.base] = [*earlier, delivery.round]
         return True
+
+    def believe_closings(self, present_round: int) -> None:
+        """Not of rounds to come: a base with a wrong clock would have them all close empty."""
+        for base, rounds in self._closings.items():
+            if begun := [round_ for round_ in rounds if round_ <= present_round]:
+                self.closed_round[base] = max(self.closed_round.get(base, -1), *begun)
+                del rounds[: len(begun)]
 
     def learn(self, orders: Orders) -> None:
         """Keep these recipes for as long as the deliveries, which is longer than orders do."""

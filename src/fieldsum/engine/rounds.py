@@ -99,6 +99,7 @@ class Rounds:
     def step(self, now_s: float, caught_up_s: float) -> Outcome | None:
         """The most urgent piece of work, or None if there is none."""
         self._notice_new_queries()
+        self._ledger.believe_closings(int(now_s // self._site.round_s))
         self.next_round = max(self.next_round, self._oldest_round(now_s))
         closes_s = self._closes_s()
         if closes_s <= (now_s if self._is_complete() else caught_up_s):
