@@ -2,9 +2,11 @@
 
 The source is the same and so is every frame; only the time differs (journal/replay-speed.md). A
 build is named by a hash of its source, so a stale one is never used. Without one, as on a machine
-with no C compiler, the source runs as it is. `make install` runs this module to make the build.
+with no C compiler, the source runs as it is. `make install` runs this module to make the build,
+and a long replay makes it for itself.
 """
 
+import fcntl
 import hashlib
 import importlib
 import os
@@ -22,6 +24,10 @@ HOT = {
     "node": "*",
     "sim": "agenda air board chance field meter patch radio",
 }
+
+
+def is_built() -> bool:
+    return _build_folder().is_dir()
 
 
 def use_if_built() -> bool:
@@ -60,14 +66,16 @@ def _build_folder() -> Path:
 
 
 def _compile(scratch: Path) -> Path:
-    """mypyc and setuptools are slow to import, noisy, and absent unless `make install` ran."""
+    """In a process of its own: mypyc and setuptools are slow to import, and noisy."""
     settings = {"opt_level": "1", "debug_level": "0", "group_name": "fieldsum_hot"}
     arguments = [
         "--config-file=",
         "--follow-imports=silent",
         "--ignore-missing-imports",
-        *map(str, _sources()),
+        *(str(source.relative_to(PACKAGE.parent)) for source in _sources()),
     ]
+    # mypy refuses sources that lie in site-packages.
+    shutil.copytree(PACKAGE, scratch / PACKAGE.name, ignore=shutil.ignore_patterns("__pycache__"))
     (scratch / "setup.py").write_text(
         "from mypyc.build import mypycify\n"
         "from setuptools import setup\n"
@@ -76,6 +84,17 @@ def _compile(scratch: Path) -> Path:
     command = [sys.executable, "setup.py", "build_ext", "--build-lib=built", "--parallel=8"]
     subprocess.run(command, cwd=scratch, check=True, capture_output=True, text=True)
     return scratch / "built"
+
+
+def _replace_builds(folder: Path) -> None:
+    """Of several replays that start together, one compiles and the others wait for it."""
+    with BUILDS.with_suffix(".lock").open("w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        if not folder.is_dir():
+            shutil.rmtree(BUILDS, ignore_errors=True)
+            BUILDS.mkdir()
+            with tempfile.TemporaryDirectory(dir=BUILDS) as scratch:
+                _compile(Path(scratch)).rename(folder)
 
 
 def has_tools() -> bool:
@@ -92,10 +111,7 @@ def build() -> str:
     if not has_tools():
         return "Without a C compiler and Python's headers, the simulator will run at half speed."
     try:
-        shutil.rmtree(BUILDS, ignore_errors=True)
-        BUILDS.mkdir()
-        with tempfile.TemporaryDirectory(dir=BUILDS) as scratch:
-            _compile(Path(scratch)).rename(folder)
+        _replace_builds(folder)
     except subprocess.CalledProcessError as error:
         trouble = "\n".join((error.stdout + error.stderr).splitlines()[-5:])
     except OSError as error:

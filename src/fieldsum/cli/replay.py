@@ -9,7 +9,12 @@ import typer
 from fieldsum import native
 
 if TYPE_CHECKING:
+    from rich.console import Console
+
     from fieldsum.sim.replay import Replay
+
+WORTH_COMPILING = 300_000
+"""Sensor-rounds. From here on compiling saves more time than it takes: journal/replay-speed.md."""
 
 
 def replay(
@@ -18,14 +23,12 @@ def replay(
     cores: Annotated[int, typer.Option(min=1, help="Split the field; the record is the same.")] = 1,
 ) -> None:
     """Run a workload on a virtual clock. One seed gives one record."""
-    native.use_if_built()
     from rich.console import Console
     from rich.progress import MofNCompleteColumn, Progress
     from threadpoolctl import threadpool_limits
 
     from fieldsum.disk import replace_file
     from fieldsum.sim.memory import collect_garbage_rarely
-    from fieldsum.sim.replay import Replay
     from fieldsum.sim.workload import load_workload
 
     started_s = time.monotonic()
@@ -40,6 +43,11 @@ def replay(
         if record:
             # Find out now, not after the run, if the folder cannot be written.
             replace_file(record / "answers.jsonl", b"")
+        if loaded.site.sensor_count * loaded.world.rounds >= WORTH_COMPILING:
+            _compile(console)
+        native.use_if_built()
+        from fieldsum.sim.replay import Replay
+
         run = Replay(loaded, cores=cores)
         progress.update(task, description="Rounds", total=loaded.world.rounds)
         run.run(lambda _: progress.advance(task))
@@ -53,6 +61,11 @@ def replay(
     _summarise(run)
     if record:
         typer.echo(f"  record    {record}")
+
+
+def _compile(console: "Console") -> None:
+    if not native.is_built():
+        console.print(native.build(), markup=False)
 
 
 def _summarise(run: "Replay") -> None:

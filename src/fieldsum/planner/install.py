@@ -38,8 +38,8 @@ STAND_IN_EXCESS = 1.0
 """The weakest link by which an orphan should look for a new parent."""
 BAD_DAY = 1.3
 """How much storms and repairs lengthen frames, which is when a relay needs its probes spared."""
-POOLED_SENSORS = 20_000
-"""Below this, starting processes takes longer than routing does."""
+SENSORS_PER_PROCESS = 20_000
+"""With fewer, starting a process costs too much of what its routing does."""
 MAX_PROCESSES = 8
 
 Router = Callable[[Terrain], Ints]
@@ -78,7 +78,7 @@ class _Installer:
         ends += [(host, guest) for guest, host in hosts.items()]
         held = [self._sensors_of(base, guest) for base, guest in ends]
         terrains = (self._terrain(sensors, *end) for sensors, end in zip(held, ends, strict=True))
-        parents = _route_all(router, terrains, self.site.sensor_count >= POOLED_SENSORS)
+        parents = _route_all(router, terrains, self.site.sensor_count // SENSORS_PER_PROCESS)
         shapes = [Shape.of(*each) for each in zip(held, parents, strict=True)]
         chances = [
             np.round(self.links.chances(shape.sensors, shape.parents(base)), 3)
@@ -148,10 +148,10 @@ class _Installer:
         return replace(layout, samples_every=every)
 
 
-def _route_all(router: Router, terrains: Iterable[Terrain], pooled: bool) -> Iterator[Ints]:
+def _route_all(router: Router, terrains: Iterable[Terrain], wanted: int) -> Iterator[Ints]:
     """In order, and with only a few terrains in memory at once."""
-    processes = min(MAX_PROCESSES, os.cpu_count() or 1)
-    if not pooled or processes == 1:
+    processes = min(wanted, MAX_PROCESSES, os.cpu_count() or 1)
+    if processes <= 1:
         yield from map(router, terrains)
         return
     with ProcessPoolExecutor(processes, get_context("spawn")) as pool:

@@ -5,7 +5,6 @@ A field that is split between processes therefore meets the same luck as a whole
 
 import math
 from array import array
-from bisect import bisect_right
 from typing import Final
 
 import numpy as np
@@ -49,11 +48,17 @@ class Fades:
             spells *= np.array([mean_s * (1 - share) / share, mean_s]) / spells.mean(axis=0)
             self._edges_s = array("d", [*np.cumsum(spells), math.inf])
             self._ring_s = self._edges_s[-2]
+        self._marks_per_s = TRACE_FADES / self._ring_s
+        marks = np.floor(np.array(self._edges_s) * self._marks_per_s)
+        self._spell_at_mark = array("i", np.searchsorted(marks, np.arange(TRACE_FADES + 1)))
+        """Where to start looking, for evenly spaced times."""
 
     def spoil(self, one: int, other: int, start_s: float, end_s: float) -> bool:
         """Whether the pair is in a fade at any time between these two."""
         pair = (one << 32 | other if one < other else other << 32 | one) * self._salt & MASK
         offset = (pair ^ pair >> 29) * MULTIPLIER >> 32 & 0xFFFFFFFF
         at_s = (start_s + offset * self._ring_s / 0x100000000) % self._ring_s
-        spell = bisect_right(self._edges_s, at_s)
-        return spell & 1 == 1 or self._edges_s[spell] < at_s + end_s - start_s
+        spell = self._spell_at_mark[int(at_s * self._marks_per_s)]
+        while (ends_s := self._edges_s[spell]) <= at_s:
+            spell += 1
+        return spell & 1 == 1 or ends_s < at_s + end_s - start_s

@@ -22,7 +22,7 @@ from fieldsum.sim.agenda import Agenda
 from fieldsum.sim.air import Medium
 from fieldsum.sim.board import Ground, ReadingsIn, SimulatedBoard
 from fieldsum.sim.chance import mix, uniform
-from fieldsum.sim.memory import use_huge_pages
+from fieldsum.sim.memory import by_position, use_huge_pages
 from fieldsum.sim.meter import MC_PER_MAH, Meter, RoundLog
 from fieldsum.sim.radio import NEVER, ROUNDING_S, Radio, Transmission
 from fieldsum.sim.workload import POWER_FAULTS, Fault, World
@@ -68,7 +68,7 @@ class Field:
         self.site, self._world = site, world
         self._make_sensor, self._make_base, self._on_round = make_sensor, make_base, on_round
         self.now_s = first_round * site.round_s
-        self.radios = {node: self._install(node) for node in nodes.tolist()}
+        self.radios = {node: self._install(node) for node in by_position(site, nodes)}
         self._senders = self._wire(nodes)
         self.air = Medium(site, world)
         self._ground = Ground(site, weather or world.readings_in)
@@ -77,7 +77,8 @@ class Field:
         self._meter = Meter(sensors, len(site.channels))
         self._boards = {
             sensor: SimulatedBoard(sensor, self._ground, self._meter, self._read_clock)
-            for sensor in sensors.tolist()
+            for sensor, radio in self.radios.items()
+            if not radio.is_base
         }
         self.spent_mc = np.zeros(len(sensors))
         self.on_step: Callable[[Radio, Transmission | None], None] = lambda radio, sent: None
@@ -305,15 +306,15 @@ class Field:
         # Links share a few float objects, which matters when there are millions.
         levels, level = np.unique(prr[ours] / (1 - self._world.fade_share), return_inverse=True)
         chances = levels.tolist()
-        senders, starts = np.unique(src[ours], return_index=True)
+        starts = np.searchsorted(src[ours], np.arange(self.site.node_count + 1))
+        links = np.c_[dst[ours], level]
         radios = dict(self.radios)
-        for sender, links in zip(
-            senders.tolist(), np.split(np.c_[dst[ours], level], starts)[1:], strict=True
-        ):
+        for sender in by_position(self.site, np.flatnonzero(np.diff(starts))):
             if sender not in radios:
                 radios[sender] = self._install(sender)
             radio = radios[sender]
-            radio.chances = {radios[to].number: chances[at] for to, at in links.tolist()}
+            outward = links[starts[sender] : starts[sender + 1]].tolist()
+            radio.chances = {radios[to].number: chances[at] for to, at in outward}
             radio.hearers = [radios[to] for to in radio.chances]
             away_m = (math.hypot(to.x_m - radio.x_m, to.y_m - radio.y_m) for to in radio.hearers)
             radio.reach_m = max(away_m) + 1

@@ -1,16 +1,24 @@
 """Memory for a process that holds millions of small objects, and touches them in no order.
 
-Neither measure changes a result. journal/replay-speed.md has what each one saves.
+None of this changes a result. journal/replay-speed.md has what each one saves.
 """
 
 import atexit
 import ctypes
 import gc
+import math
 import sys
 from pathlib import Path
 
+import numpy as np
+from numpy.typing import NDArray
+
+from fieldsum.site import Site
+
 HUGE_PAGE = 2 << 20
 MADV_COLLAPSE = 25
+STRIP_NODES = 8
+"""About how many nodes deep a strip of ground is."""
 
 
 def collect_garbage_rarely() -> None:
@@ -18,6 +26,12 @@ def collect_garbage_rarely() -> None:
     gc.set_threshold(1_000_000)
     # Or the way out is spent taking every sensor apart, in memory that is about to be given back.
     atexit.register(gc.freeze)
+
+
+def by_position(site: Site, nodes: NDArray[np.int64]) -> list[int]:
+    """Strip by strip. Nodes that are made in this order lie beside their neighbours in memory."""
+    strip = np.argsort(np.argsort(site.y_m[nodes])) // (1 + STRIP_NODES * math.isqrt(len(nodes)))
+    return [*nodes[np.lexsort((site.x_m[nodes], strip))].tolist()]
 
 
 def use_huge_pages() -> None:

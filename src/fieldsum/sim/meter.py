@@ -125,7 +125,7 @@ class Meter:
         """Sensor, from and until, in true time, of each window while it was in force."""
         _, start_s, length_s, count, period_s = self._windows.take()
         spans = self._spans.take()
-        order = np.argsort(spans[0], kind="stable")
+        order = np.argsort(spans[0] * spans.shape[1] + np.arange(spans.shape[1]))
         is_replaced = np.diff(spans[0, order]) == 0
         ends_s = np.full(len(order), now_s)
         ends_s[order[:-1][is_replaced]] = spans[5, order[1:][is_replaced]]
@@ -169,7 +169,7 @@ def _union_s(place: NDArray[np.int64], from_s: Floats, until_s: Floats, count: i
     place = place[real]
     from_us, until_us = (np.rint(at_s[real] * 1e6).astype(np.int64) for at_s in (from_s, until_s))
     apart_us = place * (until_us.max() - from_us.min() + 1)
-    order = np.argsort(from_us + apart_us, kind="stable")
+    order = np.argsort(from_us + apart_us)
     from_us, until_us = (from_us + apart_us)[order], (until_us + apart_us)[order]
     reached_us = np.maximum.accumulate(until_us)
     added_us = reached_us - np.maximum(from_us, np.r_[from_us[0], reached_us[:-1]])

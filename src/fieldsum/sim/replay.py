@@ -34,7 +34,7 @@ class Replay:
         )
         self.engine = LocalEngine(site, self.plan, world.rounds)
         self.radio = RadioRecord(site, world.rounds)
-        self._now_s = 0.0
+        self._now_s, self._engine_wake_s = 0.0, self.engine.wake_s
         self._engine_is_down = False
         self._unfetched: defaultdict[int, list[Orders]] = defaultdict(list)
         self._fetched: dict[int, list[Orders]] = {}
@@ -51,6 +51,7 @@ class Replay:
             for query in self._queries:
                 if query.from_round == round_:
                     self.engine.save_query(query)
+                    self._engine_wake_s = self.engine.wake_s
             for exchange in range(1, EXCHANGES_PER_ROUND + 1):
                 self._advance((round_ + exchange / EXCHANGES_PER_ROUND) * self._site.round_s)
             on_round(round_)
@@ -91,12 +92,13 @@ class Replay:
         if self._engine_is_down:
             self.engine.restart(now_s)
             self._engine_is_down, has_news = False, True
-        if has_news or self.engine.wake_s <= now_s:
+        if has_news or self._engine_wake_s <= now_s:
             for orders in self.engine.run(now_s):
                 for tree in filter(
                     None, (self.plan.home(orders.area), self.plan.refuge(orders.area))
                 ):
                     self._unfetched[tree.base].append(orders)
+            self._engine_wake_s = self.engine.wake_s
 
     def _finish(self) -> None:
         """The last rounds are owed their answers, even if the engine is down as the run ends."""
