@@ -30,7 +30,7 @@ HEAVY_SUBTREE, GAP_GROWTH = 60, 0.5
 """Spare time is shared by this power of a subtree's size, up to this size."""
 LIKELY_ATTEMPTS = 3
 """Later ones are too rare to be worth keeping apart."""
-MAX_RIVALS = 40
+MAX_RIVALS = 64
 
 
 class _Attempts(NamedTuple):
@@ -78,9 +78,16 @@ class Scheduler:
             wanted = max(0, min(slot[above] - gap, last_slot))
             rivals = self._rivals_attempts(sensors[row], used, period)
             window = _span(wanted - leeway, wanted)
-            clear = window if beyond == BASE else window & ~overheard[beyond] & ~family[beyond]
+            clear = -1 if beyond == BASE else ~overheard[beyond] & ~family[beyond]
+            # Where sensors huddle, it goes early rather than collide, if its subtree has time.
+            ample = start + (hops[row] - 1) * (worth[row] * period + PHASE_TICKS)
+            roomy = window | _span(ample, wanted)
             anywhere = _span(0, max(slot[above] - 1, LEAST_PERIOD))
-            choices = (clear & ~rivals.likely, clear & ~rivals.first, window & ~rivals.first)
+            choices = (
+                roomy & clear & ~rivals.likely,
+                window & clear & ~rivals.first,
+                roomy & ~rivals.first,
+            )
             free = (ticks & ~family[above] for ticks in (*choices, window, anywhere))
             slot[row] = _nearest(next(filter(None, free), 1), wanted)
             family[row] = phase << slot[row] % period
