@@ -23,5 +23,13 @@ for each base, and 5,000 at national size.
 **A damaged journal is set aside,** and the base starts a new one. Refusing to start would save nothing,
 and lose every later round too.
 
+**Each row has a checksum.** We had trusted SQLite's own check, which looks only at its structure. A bit
+flipped inside a row came back as good data, and would have been published as a true sum. A damaged delivery
+is now skipped, and damaged orders or a damaged kit are fetched again.
+
+**The modem signs its calls.** The base believes the time that it is told, and its port took any datagram:
+four from a stranger closed a round far in the future. Both directions are now signed, with a key for each
+base that no sensor holds. Someone who can record the link can still replay an old call.
+
 Each role's output passes through the supervisor, which drops what it cannot write. With log files
 handed straight to the roles, a full disk would have made the report of a full disk raise an error.

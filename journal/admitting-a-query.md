@@ -29,5 +29,24 @@ A wrong guess: we took a region by elevation to be costly anywhere, and wrote th
 500-sensor example it cost nothing. The tests use a fine map.
 
 Weaknesses: the verdict is only as good as the forecast, which starts from full batteries and an undamaged
-network, and treats a query that ends next week as if it stood for ever. Two API servers can each admit a query
-at the same moment, without seeing the other's.
+network, and treats a query that ends next week as if it stood for ever.
+
+## Two servers
+
+Each server once weighed a query against the list as it last read it, so two could each spend the same
+spare battery. A lease on admitting would have made them take turns, but a paused holder outlives its lease,
+and a dead one would stop all saves for four seconds; we did not build it. The queries are already one
+chain, written by compare-and-set. So a save now says how many queries it was weighed against, and is weighed
+again if there are more. A cancellation in between only frees battery, and does not count.
+
+The price is that servers no longer admit side by side. One with a steady queue can keep another losing,
+until the loser's client gives up on it and turns to the next server.
+
+## Strain, in the engine and in the forecast
+
+The engine calls a query strained when a bound passes 0.75 of its `max_error`. The forecast used 0.5, which
+looked like a slip, and we meant to make it 0.75. A replay of `storm` (seed 1) said otherwise. One strained
+round earns a query its extra sums, and over 40 queries the widest bound of the day was 1.56 times the
+forecast's at the median (0.8 to 3.1 for the middle 80%). So both now use `STRAINED_SHARE`, and the forecast
+names its 1.5. Its verdicts are unchanged. It is rough: it flagged a query that was never strained, and missed
+the map, which was.

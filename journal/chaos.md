@@ -69,6 +69,14 @@ Choices that bear on strictness:
 | A base silent for four rounds was replaced by its refuge just as it came back. The recall overtook the move, and *both* areas fell from 5,100 sensors heard to 1,200 for ten rounds | shorter outages are sat out, and a move is never recalled in flight (845fc02) |
 | A subscriber of a server that had just restarted was sent ten answers twice. Its read from the store had run ahead of the server's own feed, which then passed them on again | live answers at or before a subscriber's cursor are dropped (`api/feed.py`) |
 
+Each of the API's six now has a test that fails without its cure (`tests/api/test_races.py`, with the
+cancellation of run E). They hold one server's request at the very step, so they need no luck.
+
+An API server also once exited during the alert tests. Two causes fit, and each is now reproduced by a test
+and mended; we cannot say which it was. A webhook that resets the connection as it opens gives the
+`AttributeError` noted below, in 113 of 500 calls. And a server gave up for good if the store was silent for
+three seconds just after it had started.
+
 The three races needed a request to be stalled for seconds while its repeat went ahead. Two showed
 only in run A, when the machine was starved, so a bad test bed had its use.
 
@@ -86,10 +94,7 @@ All were on one 32-core machine that other work kept at a load of 15 to 55.
 | E, seeds 1 to 4, `--faults 28` | 6e63c37 | 112 | **Failed on one cancellation.** It came 0.65 s before the site's clock started, and the query was still answered in round 0. The system was fixed, and the check left alone |
 | F, the same | ce10479 | 112 | **Passed all 18 checks**, over 85,080 requests, 6,287 subscriptions and 34,347 revisions. The worst delay after a single failure was 8.5 s |
 
-Runs A, C, E and F together are 496 faults in which no query or answer was lost or changed. One change
-to the API came after F: an API server once exited during the alert tests. We could not make it
-happen again. The likely cause is the `AttributeError` noted below, in a webhook call, and no error
-in watching an alert can now stop a server. `make chaos SEEDS="1 2 3 4"` repeats
+Runs A, C, E and F together are 496 faults in which no query or answer was lost or changed. `make chaos SEEDS="1 2 3 4"` repeats
 run C, in a quarter of an hour on about nine cores. `python -m chaos 1 2 3 4 --faults 28` takes ten minutes.
 
 Seconds of delay in run C, median / worst. The worst after a single failure was 9.6, against the 15

@@ -34,6 +34,14 @@ tried every kind of file (`python -m benchmarks.store.damage`):
 | a stream's Raft snapshot | **runs without the stream** | rebuilt, 6 s |
 | 21 other kinds | back in a quorum in 4 to 11 s | the same (20 run again) |
 
+## A stranger's words
+
+A member learns of some faults only from its server's log, by phrases such as "snapshot corrupt". But the
+server also logs the name of whoever fails to log in. So anyone who could reach the port, with no password,
+could choose that name and stop a member, or have it call its own disk unreadable. We found it by asking of
+each background task what a peer can put into it, and one connection did stop a member. Lines about a
+connection are no longer read for faults.
+
 ## What is left
 
 Only the permanent streams are scrubbed. A damaged delivery, checkpoint or alert rule stays damaged

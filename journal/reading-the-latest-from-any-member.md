@@ -2,7 +2,7 @@
 
 No read may pass off old data as the latest, and even a leader can be stale: one that was paused
 answers for a moment after it wakes. The starting design says to write a barrier first, and to forbid
-direct reads. We kept the barrier and allowed the reads.
+direct reads. We kept the barrier, allowed the reads, and later found a barrier that needs no write.
 
 A barrier followed by a read from "the leader" is not enough, since the new leader may take the
 barrier and the old one answer the read. The reply itself must prove that it is fresh. A direct read
@@ -22,12 +22,29 @@ Following a stream needs no barrier. Any member holds a prefix of the log, so a 
 what comes after its cursor. The server's notice of each new record wakes it, and a poll each second
 covers a lost notice.
 
-## The cost
+## A barrier that writes nothing
 
-A barrier among the answers stays for good, at about 45 bytes: 1.4 GB a year if some client asks for
-the latest every second of it, and no memory. Letting barriers expire would punch holes in files that
-the scrubber relies on never changing, and the server tracks each hole in memory. Subscribers, such as
-the console, cost none. We have not solved this, only bounded it.
+At first every barrier was an empty write. Among the answers and the queries it stayed for good, at 45
+bytes: 1.4 GB a year if some client asks for the latest every second, which is more than the answers take.
+
+| way to be rid of it | outcome |
+| --- | --- |
+| Let barriers expire | It punches holes in files that the scrubber relies on never changing. Not built. |
+| Write the barrier to a stream that forgets | Each stream has its own Raft group, so it proves nothing about the answers. Not built. |
+| Ask the leader for its last cursor | We paused the leader, wrote through the other two, and asked it as it woke. **It was stale 20 times in 20.** |
+| Ask all three, and take the furthest | Sound only while all three answer, so an outage would need the write again. Not built. |
+| Raft's read index, from the members' own reports | Chosen. Stale 0 times in the same 20. |
+
+The server has no read index, but each member will report its term and how much of its log it has applied.
+`store/read_index.py` waits for a majority in no later term than a leader, lets that leader apply what it has
+logged, and takes its last cursor. Any member's reply then says how far it has reached. A test repeats the
+pause, and fails with either the majority or the whole scheme taken out.
+
+The streams that forget still write their barriers, and so do the gate, a backup and `fieldsum members`,
+which are there to see that a write gets through.
+
+It costs each process a second connection, since only the system account may ask, and so doubles the roll
+calls on a base's backhaul. And it is one more reason why the server's version is pinned.
 
 ## Publishing
 

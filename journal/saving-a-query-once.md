@@ -33,7 +33,4 @@ surrogate in the SQL crashed the code that reports mistakes; and that 405 replie
 methods. Reading the code beside them showed that nothing bounded `every`, which the engine turns into a
 float, so one saved query might have stopped every worker. Each is fixed.
 
-## What is left
-
-A server admits one query at a time, so that each is weighed with those before it. Two servers do not
-take turns: each may admit a query that the battery could afford alone but not with the other.
+Saves of different queries on two servers are in [admitting a query](admitting-a-query.md#two-servers).

@@ -51,9 +51,7 @@ On an otherwise idle 32-core machine, with the cases running side by side, three
 
 ## What it costs
 
-- A read waits for one or two synced writes. On a disk that takes 30 ms to sync, the target is missed.
-- Each barrier stays in the stream of answers, which is kept for good. At about 45 bytes each, one read
-  a second adds an estimated 1.4 GB a year, and lengthens a read of the changes from the start.
-  Subscribers cause none. Letting barriers expire would mend it, but has not been tried under faults.
+- As measured here, each barrier was a synced write that stayed in the store for good. It has since become
+  [a question to the members](reading-the-latest-from-any-member.md#a-barrier-that-writes-nothing).
 - A server learns a query's older latest answer when it is first asked, by reading that query's newest
   day. So the first request after a start is slow, in proportion to the number of queries.

@@ -31,6 +31,12 @@ We chose the gate, and pay with row two: a second failure stops the service unti
 mended. There is no override, since none is needed. A machine that is gone for good is replaced by an
 empty folder.
 
+The guide first said to do that "under the same address", which an operator may not have, and no test
+did it. One now kills a member for good while only one survivor has the last writes, stops the others, and
+brings in an empty member at another address. Nothing is lost. It then starts the old machine again. With
+its old certificate it would have passed the gate and voted under the newcomer's name, we reason, so the
+guide has the certificates renewed, and the test sees it kept waiting.
+
 ## Starting cold
 
 "The best log starts first" is not enough for us, because each stream has its own Raft group, and

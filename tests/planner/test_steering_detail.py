@@ -1,5 +1,7 @@
 """Sums go where weather has blurred the field, and are taken back for nothing."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
@@ -48,3 +50,8 @@ def test_a_storm_that_goes_on_has_its_lease_renewed_before_it_ends(area):
 
 def test_the_first_rounds_need_no_order(area):
     assert not any(area.close(round_, blurred=True) for round_ in range(FIRST_ROUNDS))
+
+
+def test_no_order_is_given_that_the_radio_could_not_carry(area):
+    area.plan = replace(area.plan, air=replace(area.plan.air, max_frame_bytes=32))
+    assert not area.close(100_000, blurred=True)

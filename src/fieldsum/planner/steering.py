@@ -93,7 +93,8 @@ def _next_lease(
     free = set(range(1, VERSIONS)) - {lease.version for lease in leases}
     if not free:
         return None
-    return replace(wanted, version=min(free), from_round=now + 1, until_round=until_round)
+    lease = replace(wanted, version=min(free), from_round=now + 1, until_round=until_round)
+    return lease if notice_bytes(lease) <= plan.air.max_frame_bytes else None
 
 
 def _same(a: Recipe, b: Recipe) -> bool:

@@ -187,7 +187,7 @@ def _check(frame: Frame, air: Air, move: Move, ticks: tuple[int, ...]) -> None:
 
 def notice_bytes(recipe: Recipe) -> int:
     """The most that a notice with this recipe can take on the air."""
-    worst = Notice(Move(2**24, 2**12), Slots(2**16, 2**16), recipe)
+    worst = Notice(Move(recipe.until_round, 2**12), Slots(2**16, 2**16), recipe)
     return _CONTROL_OVERHEAD + len(worst.encode())
 
 

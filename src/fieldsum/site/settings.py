@@ -24,6 +24,8 @@ _RADIO_KEYS = (
 _LONGEST_ROUND_S = 3600
 _LONGEST_FRAME_BYTES = _MOST_FREQUENCIES = _WORST_CLOCK_PPM = 65_535
 _MOST_STEPS = 2**32
+_SHORTEST_FRAME_BYTES = 32
+"""Room for any knock, and for any notice without a recipe."""
 
 
 class _Keys:
@@ -93,7 +95,9 @@ def read_settings(path: Path) -> dict[str, Any]:
         "channels": tuple(_channel(name, channels.within(name)) for name in channels.values),
         "radio": Radio(
             max_frame_bytes=int(
-                radio.number("max_frame_bytes", least=1, most=_LONGEST_FRAME_BYTES)
+                radio.number(
+                    "max_frame_bytes", least=_SHORTEST_FRAME_BYTES, most=_LONGEST_FRAME_BYTES
+                )
             ),
             frame_s=radio.number("frame_s", least=0),
             byte_s=radio.above("byte_s"),
