@@ -2,8 +2,9 @@
 
 A lost sensor *sweeps*: it listens on one frequency for a whole round, which costs two days' work.
 Any control frame states the time. A neighbour's sums do not, but their slot is in the plan and
-their tag fits one round only, so trying rounds in turn finds it. Between sweeps, which grow ever
-rarer, it relies on its calls (journal/keeping-time.md).
+their tag fits one round only, so trying rounds in turn finds it. Sums that were held or sent again
+show only roughly where the slots are, and the next few sweeps are mere *glances* at that moment.
+Between sweeps, which grow ever rarer, it relies on its calls (journal/keeping-time.md).
 """
 
 from contextlib import suppress
@@ -20,6 +21,7 @@ from fieldsum.protocol.plan import CALLING_FREQUENCY, HOUR_S, Part, Place, Senso
 from fieldsum.protocol.sums import MAX_AGE, decode_rolls
 
 SWEEP_ROUNDS: Final = 1.02
+GLANCES: Final = 4
 LONGEST_REST_ROUNDS: Final = 256
 ROUNDS_TRIED: Final = 2**18
 """Five years of ten-minute rounds. A false tag fits one of them once in 16,000 times."""
@@ -49,6 +51,7 @@ class Search:
         self.due_s = self._calls.times_s(self._nth_call)
         """The copies of its next call that are yet to go."""
         self._sweeps = 0
+        self._glances: list[Listen] = []
         self._begin_sweep(now_s)
 
     def wake(self, now_s: float) -> Step:
@@ -58,16 +61,15 @@ class Search:
         if is_calling:
             self._note_call(now_s)
         brief = [self._muster, *self._calls.appointments(now_s)]
-        if is_calling and self._part.hears_base:
-            brief.append(self._calls.wait(now_s))
-        windows = (*brief, *_around(self._sweep, brief))
-        return Step(
-            self._call if is_calling else None, windows, min(self.due_s[0], self._next_sweep_s)
-        )
+        if self.called_s and self._part.hears_base:
+            brief.append(self._calls.wait(self.called_s[-1]))
+        pieces = [piece for each in (self._sweep, *self._glances) for piece in _around(each, brief)]
+        wake_s = min(self.due_s[0], self._next_sweep_s)
+        return Step(self._call if is_calling else None, (*brief, *pieces), wake_s)
 
     def hear(self, started_s: float, data: bytes) -> Fix | None:
         if sums := frames.glimpse(data):
-            return self._fix_by_sums(sums, data)
+            return self._fix_by_sums(started_s, sums, data)
         frame, air = frames.unseal(data, self._keys, 0), self._kit.air
         if frame is None:
             return None
@@ -98,11 +100,14 @@ class Search:
         rest_rounds = min(3**self._sweeps, LONGEST_REST_ROUNDS)
         self._next_sweep_s = now_s + (SWEEP_ROUNDS + rest_rounds) * round_s
         self._sweeps += 1
-        self._tags_left = TAGS_A_SWEEP
+        self._tags_left, self._glances = TAGS_A_SWEEP, []
 
-    def _fix_by_sums(self, sums: Frame, data: bytes) -> Fix | None:
+    def _fix_by_sums(self, started_s: float, sums: Frame, data: bytes) -> Fix | None:
         air, place = self._kit.air, self._landmark_of(sums)
         if place is None or not self._tags_left:
+            return None
+        if not sums.is_in_slot():
+            self._plan_glances(started_s, place)
             return None
         self._tags_left -= 1
         rounds = range(self._earliest_round, self._earliest_round + ROUNDS_TRIED)
@@ -112,13 +117,24 @@ class Search:
         network_s = round_ * air.round_s + place.slot * air.tick_s + air.lead_s
         return Fix(network_s, not sums.flags & frames.STEADY)
 
+    def _plan_glances(self, heard_s: float, landmark: Place) -> None:
+        """In turn for that landmark's sums, and for its own parent's asks."""
+        if self._glances:
+            return
+        air, tree = self._kit.air, self._part.tree
+        doubt_s = tree.attempts * tree.period * air.tick_s
+        for rounds in range(1, GLANCES + 1):
+            place = landmark if rounds % 2 else self._part.place
+            at_s = heard_s + rounds * air.round_s + (place.slot - landmark.slot) * air.tick_s
+            self._glances.append(Listen(place.frequency, at_s - doubt_s, 2 * doubt_s))
+        self._next_sweep_s = max(self._next_sweep_s, at_s + doubt_s)
+
     def _landmark_of(self, sums: Frame) -> Place | None:
-        """The landmark in whose planned slot these sums claim to have started."""
         with suppress(MalformedFrameError):
             own = decode_rolls(sums.body, MAX_AGE)[0]
             for part in self._kit.parts:
                 for place in part.landmarks:
-                    if place.node & 255 == sums.sender and sums.tells_time(place, own):
+                    if place.node & 255 == sums.sender and own.holds(place):
                         return place
         return None
 

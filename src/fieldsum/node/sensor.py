@@ -78,7 +78,7 @@ class Sensor:
     def hear(self, now_s: float, started_s: float, frame: bytes) -> Step | None:
         if search := self._search:
             fix = search.hear(started_s, frame)
-            return self._rejoin(search, fix, started_s, now_s) if fix else None
+            return self._rejoin(search, fix, started_s, now_s) if fix else search.wake(now_s)
         heard = unseal(frame, self._keys, self._round)
         if heard is None or heard.sender == self._kit.node:
             return None
@@ -245,7 +245,7 @@ class Sensor:
         else:
             for place in (uplink.grandparent, self._timekeeper):
                 if place and place.node == sender:
-                    if frame.tells_time(place, decode_rolls(frame.body, frame.round)[0]):
+                    if frame.is_in_slot() and decode_rolls(frame.body, frame.round)[0].holds(place):
                         self._set_clock(frame, started_s, place.slot)
                     break
         if gathering is None:

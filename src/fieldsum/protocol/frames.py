@@ -13,9 +13,8 @@ from typing import Final, NamedTuple
 
 from fieldsum.protocol.bits import BitReader, BitWriter, MalformedFrameError
 from fieldsum.protocol.keys import TAG_BYTES, Keyring, tag
-from fieldsum.protocol.plan import Air, Place
+from fieldsum.protocol.plan import Air
 from fieldsum.protocol.recipe import MAX_CUTS, VERSIONS, Mix, Recipe, Tally
-from fieldsum.protocol.sums import Section
 
 SUMS: Final = 0
 ASK: Final = 1
@@ -61,9 +60,9 @@ class Frame(NamedTuple):
     def is_call(self) -> bool:
         return self.kind == KNOCK and bool(self.flags & LOST)
 
-    def tells_time(self, place: Place, own: Section) -> bool:
-        """Whether these sums, whose first section is `own`, started in the slot of that place."""
-        return self.flags & (FIRST | SHIFTED) == FIRST and own.holds(place)
+    def is_in_slot(self) -> bool:
+        """Whether these sums started in the slot that the plan gives their sender."""
+        return self.flags & (FIRST | SHIFTED) == FIRST
 
 
 def seal(frame: Frame, key: bytes) -> bytes:
