@@ -23,6 +23,9 @@ SPARE_COPY: Final = 0.6
 MINOR: Final = 0.5
 """What a frame is worth: the share of the spare frames beyond which it is not sent."""
 
+SLACK: Final = 1
+"""Frames never spent: a restart can bring one more routine frame into an hour than usual."""
+
 
 class Allowance:
     def __init__(self, duty: float) -> None:
@@ -51,7 +54,10 @@ class Allowance:
             return True
         while extras and extras[0] < now_s - _WINDOW_S:
             extras.popleft()
-        return not self._has_forgotten(now_s) and len(extras) + 1 <= self.frames * 2 / 3 * worth
+        spare = self.frames * 2 / 3
+        return not self._has_forgotten(now_s) and len(extras) + 1 <= min(
+            spare * worth, spare - SLACK
+        )
 
     def spend(self, now_s: float, air_s: float, worth: float) -> bool:
         """Take one frame from the allowance, if there is room for it."""
