@@ -4,8 +4,8 @@ A parent is silent when a frame arrives, and speaks only to ask again. It also o
 grandchildren, so a child that it missed has usually cost it one reading, not a subtree. How hard it
 tries depends on what is still missing (journal/asking-again.md):
 
-    a trunk sensor's own reading    no ask: a resend would come out of the shortest batteries
-    a few readings                  up to three asks, while the allowance is ample
+    a few readings, on a trunk      no ask: it would come out of the shortest batteries
+    a few readings, elsewhere       up to three asks, while the allowance is ample
     `HEAVY` readings or more        six asks, then the grandchildren are asked; it holds its frame
     an absent child                 ever fewer asks, and the grandchildren are asked at once
 """
@@ -30,6 +30,8 @@ TRUNK: Final = 32
 ASKED_AT: Final = (1, 2, 3, 5, 7, 9)
 """Asks thin out: after three failures the cause is likely a fade, or a child that is holding."""
 FEW_ASKS: Final = 3
+EXCUSED_ROUNDS: Final = 2
+"""A trunk lets a child go unasked so many rounds running. See journal/levelling-the-trees.md."""
 LAST_ASKED_BY_SILENCE: Final = (9, 5, 2, 1, 1, 1, 1, 1)
 LONGEST_HOLD: Final = 4
 """In attempts. Longer holds pass from parent to parent until a whole branch is late."""
@@ -80,6 +82,8 @@ class Gathering:
         self._voice, self._children, self.round = voice, children, round_
         self.period, self.attempts, self.copies = children.period, attempts, copies
         self._is_base = children.slot is None
+        self._is_trunk = sum([child.weight for child in children]) >= TRUNK
+        self._excuses = 1 if is_wanted else EXCUSED_ROUNDS
         self.watches: dict[int, Watch] = {}
         for child in children.by_node.values():
             below = grandchildren.get(child.node, ()) if child.silent < GONE else ()
@@ -154,7 +158,7 @@ class Gathering:
         child, nth = watch.child, attempt + 1 - watch.copies
         is_urgent = self._is_base or watch.is_urgent()
         worth = URGENT if is_urgent else USEFUL if child.silent else MINOR
-        if worth == MINOR and child.weight >= TRUNK and child.heard_round == self.round - 1:
+        if worth == MINOR and self._is_trunk and child.heard_round >= self.round - self._excuses:
             watch.excused = True
             return None
         if not self._voice.allowance.affords(self._voice.now_s, worth):

@@ -104,10 +104,15 @@ class Load:
             if may_round or is_root:
                 sections = [_round_off(section, part) for section in sections]
             sections += [section for section in chosen if id(section) in apart]
-            payload = self._shed(sections, round_, room)
+            payload = encode_sections(sections, round_)
+            if len(payload) > room and not apart:
+                payload = self._shed(sections, round_, room, payload)
             if len(payload) <= room or len(chosen) == 1:
                 break
-            chosen.pop()
+            if apart:  # At most one reading is lost by adding them in, and a zone by shedding.
+                apart, may_round = set(), True
+            else:
+                chosen.pop()
         self.carried = self.sent = sections
         if self._stranded:
             self._stranded = _still_useful(self._stranded, round_)
@@ -136,14 +141,11 @@ class Load:
         self._stranded += self._doubtful
         self._doubtful = []
 
-    def _shed(self, sections: list[Section], round_: int, room: int) -> bytes:
+    def _shed(self, sections: list[Section], round_: int, room: int, payload: bytes) -> bytes:
         """Leave out rounded sums, different ones each round, until the rest fit.
 
         Only a rounded sum may go. Any other might be part of a sum whose remainder is elsewhere.
         """
-        payload = encode_sections(sections, round_)
-        if len(payload) <= room:
-            return payload
         spare = sorted(
             (draw(self._air.seed, round_, key), index, key)
             for index, section in enumerate(sections)

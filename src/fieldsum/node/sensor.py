@@ -222,7 +222,7 @@ class Sensor:
 
     def _miss(self) -> None:
         """A base acks several times, so its silence is as good as a no."""
-        self._route.uplink.misses += 1
+        self._route.uplink.miss(is_bridged=not self._load.sent)
         if self._route.uplink.parent:
             self._load.unconfirmed(self._round)
         else:

@@ -19,10 +19,12 @@ from fieldsum.protocol import frames
 from fieldsum.protocol.frames import Slots
 from fieldsum.protocol.plan import Part, Place
 
+UNSURE_MISSES: Final = 2
 PATIENCE: Final = 3
-"""The misses before a hunt. One fewer is unsure."""
-LONE_PATIENCE: Final = 4
-"""The same, with no grandparent to overhear."""
+"""The misses before a hunt."""
+LONG_PATIENCE: Final = 4
+"""The same with no grandparent to overhear, which makes misses common, or while the grandparent
+carries its sums, which makes them harmless. A false alarm can double another trunk's frames."""
 BASE_PATIENCE: Final = 9
 """A silent base is silent for all its children, and the engine will move them. Wait for that."""
 SNUBS: Final = 5
@@ -40,7 +42,7 @@ class Uplink:
     def __init__(self, part: Part) -> None:
         self._part = part
         self.misses = self._snubs = self._hunts = self._knocks = 0
-        self._is_stranded = False
+        self._is_stranded = self._is_bridged = False
         self._departures: list[int] = []
         """The rounds in which it gave up on its planned parent."""
         self.attach(part.parent, Slots(part.place.slot, part.parent.slot if part.parent else 0))
@@ -59,14 +61,13 @@ class Uplink:
         return next((place for place in self._places() if place.node == node), None)
 
     def is_unsure(self) -> bool:
-        lone = self.parent is not None and self.grandparent is None
-        return self.misses >= (LONE_PATIENCE if lone else PATIENCE) - 1
+        return self.misses >= UNSURE_MISSES
 
     def is_hunting(self) -> bool:
-        patience = (
-            BASE_PATIENCE if not self.parent else PATIENCE if self.grandparent else LONE_PATIENCE
+        patience = PATIENCE if self.grandparent and not self._is_bridged else LONG_PATIENCE
+        failing = (
+            self.misses >= (patience if self.parent else BASE_PATIENCE) or self._snubs >= SNUBS
         )
-        failing = self.misses >= patience or self._snubs >= SNUBS
         return failing or bool(self.parent_flags & frames.STRANDED)
 
     def flags(self) -> int:
@@ -74,6 +75,10 @@ class Uplink:
         if self._is_stranded:
             return frames.STRANDED | frames.ADRIFT
         return frames.ADRIFT if self.is_unsure() else self.parent_flags & frames.ADRIFT
+
+    def miss(self, is_bridged: bool) -> None:
+        """A round with no sign of the parent."""
+        self.misses, self._is_bridged = self.misses + 1, is_bridged
 
     def confirm(self, heard: bool) -> None:
         """The parent lives, and did or did not hear this sensor."""

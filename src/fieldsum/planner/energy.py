@@ -5,7 +5,8 @@ from typing import Self, TypeVar
 
 import numpy as np
 
-from fieldsum.planner.arrays import Floats
+from fieldsum.node.gathering import TRUNK
+from fieldsum.planner.arrays import Flags, Floats, Ints
 from fieldsum.protocol.plan import ASK_BYTES
 from fieldsum.site import Radio, Site
 
@@ -14,9 +15,13 @@ BYTES_A_SUM = 1.3
 BYTES_A_TALLY = 2.0
 ROLL_BYTES_A_SENSOR = 0.05
 """Gaps in the roll call, from sensors that were not heard."""
-IDLE_LISTEN_S, CHILD_LISTEN_S = 0.17, 0.025
+IDLE_LISTEN_S, CHILD_LISTEN_S, WARD_LISTEN_S = 0.16, 0.03, 0.018
 """Windows for asks, doors and clock drift in a round, in which nothing comes."""
 MOST_ATTEMPTS = 10.0
+ROOT_ASKS, TRUNK_ASKS, LIGHT_ASKS = 1.0, 0.5, 0.78
+"""Beside a plain link's: a root also misses acks, and overhearing spares the others some."""
+BRIDGED_SHARE = 0.25
+"""A fork that has missed a child sends the two sides' sums apart, as often as this."""
 _SECONDS_A_YEAR = 365.25 * 86400
 
 N = TypeVar("N", float, Floats)
@@ -45,15 +50,38 @@ class Tariff:
         return self.radio.rx_ma * (self.radio.frame_s + size * self.radio.byte_s)
 
     def child_mc(self, size: N, asks: N) -> N:
-        """What a parent pays for one child, and to overhear that child's children."""
-        listening_mc = 2 * self.hear_mc(size) + self.radio.rx_ma * CHILD_LISTEN_S
+        """What a parent pays for one child."""
+        listening_mc = self.hear_mc(size) + self.radio.rx_ma * CHILD_LISTEN_S
         return listening_mc + asks * self.send_mc(float(ASK_BYTES))
+
+    def ward_mc(self, size: N) -> N:
+        """What a grandparent pays to overhear one sensor."""
+        return self.hear_mc(size) + self.radio.rx_ma * WARD_LISTEN_S
+
+    def relaying_mc(self, size: N, sends: N) -> N:
+        """For bytes that a sensor sends, and hears from a grandchild, a child and its parent."""
+        return size * self.radio.byte_s * (sends * self.radio.tx_ma + 3 * self.radio.rx_ma)
+
+    def radio_mc(self, parent: Ints, size: Floats, sends: Floats, asks: Floats) -> Floats:
+        """A round of each node of a tree, but for probes. The last is the base, its own parent."""
+        count, payload = len(parent), size - FRAME_OVERHEAD_BYTES
+        largest = np.zeros(count)
+        np.maximum.at(largest, parent, payload)
+        size = size + BRIDGED_SHARE * (np.bincount(parent, payload, count) - largest)
+        size[-1] = ASK_BYTES
+        spent: Floats = self.idle_mc + sends * self.send_mc(size) + self.hear_mc(size[parent])
+        spent += np.bincount(parent, self.child_mc(size, asks), count)
+        spent += np.bincount(parent[parent], self.ward_mc(size), count)
+        return spent
 
     def years(self, round_mc: N) -> N:
         return self.battery_mah * 3600 / round_mc * self.round_s / _SECONDS_A_YEAR
 
 
-def expected_frames(up: Floats, down: Floats) -> tuple[Floats, Floats]:
+def expected_frames(
+    up: Floats, down: Floats, carried: Ints | int, is_root: Flags | bool
+) -> tuple[Floats, Floats]:
     """Frames of sums that a child sends in a round, and asks that its parent sends for them."""
-    asks = np.minimum((1 - up) / (up * down), MOST_ATTEMPTS - 1)
+    share = np.where(is_root, ROOT_ASKS, np.where(carried >= TRUNK, TRUNK_ASKS, LIGHT_ASKS))
+    asks = np.minimum(share * (1 - up) / (up * down), MOST_ATTEMPTS - 1)
     return 1 + asks * down, asks

@@ -119,6 +119,7 @@ class _Installer:
             base_xy=np.array([self.site.x_m[base], self.site.y_m[base]]),
             is_guest=self.area_of[sensors] != base,
             probe_mc=self.sparing.relay_probe_mc[sensors],
+            carries=np.array([self.site.carries[c.name][sensors] for c in self.site.channels]),
             own_bytes=self.framer.own_bytes(sensors),
             kind=self.kinds[sensors],
             tariff=energy.Tariff.of(self.site),

@@ -1,6 +1,7 @@
 """The parts of a recipe: sets of seats, tallies, mixes and the allowance."""
 
 from collections.abc import Iterable
+from statistics import median_low
 
 import numpy as np
 
@@ -66,7 +67,17 @@ def installed_mix(channel: Channel, demand: Demand) -> Mix:
             allowed = allowed_sum_error(channel, query, region)
             unit = min(unit, allowed.min() / 8, 2 * allowed.sum() / len(region))
     shift = max(int(unit / channel.step), 1).bit_length() - 1
-    return Mix(centre=channel.steps // 2, shift=shift, detail=DETAIL, dense=0)
+    return Mix(centre=_centre(channel, demand), shift=shift, detail=DETAIL, dense=0)
+
+
+def _centre(channel: Channel, demand: Demand) -> int:
+    """A range is made wide enough for anything. A threshold is set near what really happens."""
+    thresholds = [
+        threshold_steps(channel, query.threshold)
+        for query, _ in demand.asked
+        if query.channel == channel.name and query.threshold is not None
+    ]
+    return int(np.clip(median_low(thresholds or [channel.steps // 2]), 0, channel.steps))
 
 
 def allowance(copies: int, round_s: float) -> int:

@@ -86,7 +86,7 @@ def balance(terrain: Terrain, trunks: list[list[int]], pull: float) -> Shares:
     nodes = np.concatenate(trunks)
     owners = np.repeat(np.arange(count), [len(trunk) for trunk in trunks])
     above = np.concatenate([[terrain.size, *trunk[:-1]] for trunk in trunks])
-    sends, asks = expected_frames(*links.chances(nodes, above))
+    sends, asks = expected_frames(*links.chances(nodes, above), carried=1, is_root=False)
     worst_sends = np.array([sends[owners == owner].max() for owner in range(count)])
     good_sends, good_asks = float(np.median(sends)), float(np.median(asks))
 

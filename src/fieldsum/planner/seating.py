@@ -67,6 +67,9 @@ class Seating:
             )
         )
         near += [self._row_of[n] for n in heard[len(good) :] if self._row_of.get(n, above) != above]
+        # A frame names its addressee by a low byte. A parent must see that its child has left.
+        namesake = (tree.base if above == BASE else self._places[above].node) & 255
+        near = [other for other in near if self._places[other].node & 255 != namesake]
         audible = [self._places[self._row_of[n]] for n in heard if n in self._row_of]
         busiest = _easiest_frequency(place, audible)
         beyond = BASE if above == BASE else int(shape.above[above])

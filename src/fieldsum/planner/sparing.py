@@ -15,7 +15,7 @@ from fieldsum.query.model import COUNTING, Query
 from fieldsum.site import Channel, Site
 
 EVERY = np.array([1, 2, 4, 8])
-SPARED_SLACK, SLACK_POWER = 1 / 3, 1.4
+SPARED_SLACK, SLACK_POWER = 0.6, 1.65
 """Relays may use this share of a power of the coverage that a query can do without. The power
 leaves an exacting query nearly all its slack for lost frames."""
 SPARED_ERROR = 0.2

@@ -45,19 +45,23 @@ def frame_bytes(site: Site, layout: Layout, recipes: Sequence[Recipe]) -> Floats
 
 
 def messages(layout: Layout) -> Floats:
-    sends, asks = energy.expected_frames(layout.up, layout.down)
-    return np.add(np.maximum(sends, layout.tree.copies), layout.shape.children_sum(asks))
+    sends, asks = _frames(layout)
+    return np.add(sends, layout.shape.children_sum(asks))
 
 
 def round_mc(site: Site, layout: Layout, size: Floats) -> Floats:
     """`size` is that of each sensor's frame."""
-    shape, tariff = layout.shape, energy.Tariff.of(site)
-    sends, asks = energy.expected_frames(layout.up, layout.down)
+    above = layout.shape.above
+    parent = np.r_[above, BASE] % (len(above) + 1)
+    columns = (np.r_[each, 0.0] for each in (size, *_frames(layout)))
     probe_mc = np.array([c.sample_mc for c in site.channels]) @ (
         (layout.zone != NO_PROBE) / layout.samples_every
     )
-    overheard = np.where(shape.above == BASE, energy.FRAME_OVERHEAD_BYTES, size[shape.above])
-    spent: Floats = tariff.idle_mc + probe_mc + tariff.hear_mc(overheard)
-    spent += np.maximum(sends, layout.tree.copies) * tariff.send_mc(size)
-    spent += shape.children_sum(tariff.child_mc(size, asks))
+    spent: Floats = energy.Tariff.of(site).radio_mc(parent, *columns)[:-1] + probe_mc
     return spent
+
+
+def _frames(layout: Layout) -> tuple[Floats, Floats]:
+    shape = layout.shape
+    sends, asks = energy.expected_frames(layout.up, layout.down, shape.size, shape.above == BASE)
+    return np.maximum(sends, layout.tree.copies), asks

@@ -38,6 +38,9 @@ STRAINED_SHARE = 0.75
 """A query is strained in a round whose bound is over this share of its `max_error`."""
 STORM_DETAIL, STORM_ROUNDS = 16, 32
 """Enough to learn every sensor twice over. See journal/how-many-sums.md."""
+SENSORS_A_BYTE = 3
+"""Of a frame. A larger branch keeps its installed sums: while an order spread, the roll call of who
+had it would crowd them out."""
 
 
 @dataclass(frozen=True)
@@ -111,7 +114,10 @@ class _Needs:
     def recipe(self, branch: Branch, current: Recipe, max_bytes: int) -> tuple[Recipe, int]:
         """As much as fits in a notice, counts first, and until when it is wanted."""
         now = self._situation.round
-        recipe, until_round = self._with_detail(branch, current)
+        may_change = len(branch.sensors) <= SENSORS_A_BYTE * max_bytes
+        recipe, until_round = (
+            self._with_detail(branch, current) if may_change else (branch.recipe, 0)
+        )
         if wanting := self._wanting(current):
             recipe = replace(recipe, wanting=wanting)
             is_new = bool(self._situation.wanting)
@@ -119,8 +125,10 @@ class _Needs:
         for query in sorted(self._situation.queries, key=lambda q: q.aggregate not in COUNTING):
             if query.aggregate in COUNTING:
                 more = self._with_tally(recipe, branch, query)
-            else:
+            elif may_change:
                 more = self._with_cuts(recipe, branch, query, current)
+            else:
+                break
             if more is not recipe and _fits(more, max_bytes):
                 recipe = more
                 until_round = max(until_round, query.until_round or now + LEASE_ROUNDS)
@@ -153,7 +161,7 @@ class _Needs:
     def _lean_until(self, branch: Branch, current: Recipe) -> int:
         """A frame that overflows sheds whole zones, which blurs the field. More would be worse."""
         now, is_lean = self._situation.round, not any(mix.detail for mix in current.mixes)
-        if branch.number in self._situation.crowded:
+        if branch.number in self._situation.crowded and (is_lean or _is_enriched(branch, current)):
             return now + STORM_ROUNDS
         until_round = min(current.until_round, current.from_round + STORM_ROUNDS)
         return until_round if current.version and is_lean and until_round > now else 0
@@ -164,7 +172,7 @@ class _Needs:
         settled = situation.round >= FIRST_ROUNDS + SETTLE_ROUNDS
         if not settled or situation.base_heard_round < situation.round:
             return False
-        if channel.name not in situation.field:
+        if channel.name not in situation.field or branch.number in situation.crowded:
             return False
         bound = situation.field[channel.name][1][np.searchsorted(self._sensors, branch.sensors)]
         wide = np.count_nonzero(bound > BLURRED_SHARE * (channel.max - channel.min))
@@ -220,6 +228,11 @@ class _Needs:
                 inside[ids] = True
                 self._regions[query.name].append(inside)
         return self._regions[query.name]
+
+
+def _is_enriched(branch: Branch, current: Recipe) -> bool:
+    pairs = zip(current.mixes, branch.recipe.mixes, strict=True)
+    return any(mix.detail > installed.detail for mix, installed in pairs)
 
 
 def _fits(recipe: Recipe, max_bytes: int) -> bool:

@@ -23,6 +23,8 @@ class Terrain:
     is_guest: Flags
     probe_mc: Floats
     """What its probes would cost a busy relay, which spares them if the queries allow."""
+    carries: Flags
+    """By channel, then sensor: whether it has the probe."""
     own_bytes: Floats
     """What a sensor adds to every frame above it, zones aside."""
     kind: Ints

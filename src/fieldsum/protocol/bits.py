@@ -9,6 +9,7 @@ from typing import Final
 from fieldsum.errors import FieldsumError
 
 MAX_SEATS: Final = 2**16
+_WIDE: Final = 15
 
 
 class MalformedFrameError(FieldsumError):
@@ -34,13 +35,33 @@ class BitWriter:
     def seats(self, seats: int) -> None:
         """A set of seats, as the number of its runs, then the gap before each and its length."""
         self.number((seats & ~(seats << 1)).bit_count(), 1)
+        is_first = True
         while seats:
             gap = (seats & -seats).bit_length() - 1
             seats >>= gap
             length = (~seats & seats + 1).bit_length() - 1
             seats >>= length
-            self.number(gap, 2)
-            self.number(length - 1, 5)
+            if is_first:
+                self.number(gap, 4)
+            else:
+                self.number(gap - 1)
+            self.number(length - 1, 4)
+            is_first = False
+
+    def values(self, values: list[int]) -> None:
+        """Signed numbers of one kind. They share a width, and a sign if they can."""
+        least, most = min(values), max(values)
+        width, is_mixed = max(most, ~least).bit_length(), least < 0 <= most
+        self.fixed(min(width, _WIDE), 4)
+        if width >= _WIDE:
+            self.number(width - _WIDE)
+        self.fixed(is_mixed, 1)
+        if not is_mixed:
+            self.fixed(least < 0, 1)
+        for value in values:
+            if is_mixed:
+                self.fixed(value < 0, 1)
+            self.fixed(~value if value < 0 else value, width)
 
     def to_bytes(self) -> bytes:
         return (self._bits << -self._length % 8).to_bytes((self._length + 7) // 8)
@@ -72,9 +93,18 @@ class BitReader:
     def seats(self) -> int:
         seats = end = 0
         for _ in range(self.number(1)):
-            start = end + self.number(2)
-            end = start + self.number(5) + 1
+            start = end + self.number() + 1 if end else self.number(4)
+            end = start + self.number(4) + 1
             if end > MAX_SEATS:
                 raise MalformedFrameError(f"seat {end - 1} is beyond the largest branch")
             seats |= (1 << end) - (1 << start)
         return seats
+
+    def values(self, count: int) -> list[int]:
+        width = self.fixed(4)
+        if width == _WIDE:
+            width += self.number()
+        if self.fixed(1):
+            return [-self.fixed(1) ^ self.fixed(width) for _ in range(count)]
+        sign = -self.fixed(1)
+        return [sign ^ self.fixed(width) for _ in range(count)]

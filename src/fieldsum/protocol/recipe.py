@@ -103,6 +103,10 @@ def tally_key(recipe: Recipe, installed: Recipe, number: int) -> int:
     return sum_key(TALLIES, 0 if is_installed else recipe.version, number)
 
 
+def family_of(key: int) -> int:
+    return key >> 16
+
+
 def channel_of(key: int) -> int:
     """Of any sum but a tally."""
     return ((key >> 16) - 1) // 3

@@ -12,7 +12,7 @@ from itertools import groupby
 
 from fieldsum.protocol.bits import BitReader, BitWriter, MalformedFrameError
 from fieldsum.protocol.plan import Place
-from fieldsum.protocol.recipe import VERSIONS, is_rounded, sum_key, zone_of
+from fieldsum.protocol.recipe import VERSIONS, family_of, is_rounded, sum_key, zone_of
 
 MAX_AGE = 8
 """For how many rounds stranded sums are still worth carrying."""
@@ -172,17 +172,15 @@ def _read_roll(bits: BitReader, branch: int, round_: int) -> Section:
 
 
 def _write_sums(bits: BitWriter, sums: dict[int, int]) -> None:
-    """Family by family. Each key is a step from the one before; each value is zigzagged."""
+    """Family by family: its keys, each a step from the one before, and then its values."""
+    families = [(family, list(keys)) for family, keys in groupby(sorted(sums), family_of)]
+    bits.number(len(families), 2)
     last_family = -1
-    for family, group in groupby(sorted(sums), lambda key: key >> 16):
-        keys = list(group)
-        values = [2 * v if (v := sums[key]) >= 0 else -2 * v - 1 for key in keys]
-        order = min(15, (sum(values) * 3 // (4 * len(values))).bit_length())
-        bits.number(family - last_family, 1)
+    for family, keys in families:
+        bits.number(family - last_family - 1)
         bits.number(len(keys) - 1, 1)
-        bits.fixed(order, 4)
         last_family, zone, piece = family, 0, -1
-        for key, value in zip(keys, values, strict=True):
+        for key in keys:
             zone_step = zone_of(key) - zone
             if zone_step:
                 zone, piece = zone + zone_step, -1
@@ -196,17 +194,15 @@ def _write_sums(bits: BitWriter, sums: dict[int, int]) -> None:
                 bits.fixed(0b00, 2)
                 bits.number(zone_step, 1)
                 bits.number(skipped)
-            bits.number(value, order)
-    bits.number(0, 1)
+        bits.values([sums[key] for key in keys])
 
 
 def _read_sums(bits: BitReader, sums: dict[int, int]) -> None:
     family = -1
-    while step := bits.number(1):
-        family += step
-        count, order = bits.number(1) + 1, bits.fixed(4)
-        zone, piece = 0, -1
-        for _ in range(count):
+    for _ in range(bits.number(2)):
+        family += bits.number() + 1
+        keys, zone, piece = list[int](), 0, -1
+        for _ in range(bits.number(1) + 1):
             if bits.fixed(1):
                 zone, piece = zone + 1, 0
             elif bits.fixed(1):
@@ -216,5 +212,6 @@ def _read_sums(bits: BitReader, sums: dict[int, int]) -> None:
                 zone, piece = zone + zone_step, bits.number() + (0 if zone_step else piece + 1)
             if zone > 255 or piece > 255:
                 raise MalformedFrameError(f"there is no piece {piece} of zone {zone}")
-            value = bits.number(order)
-            sums[sum_key(family, zone, piece)] = value >> 1 ^ -(value & 1)
+            keys.append(sum_key(family, zone, piece))
+        for key, value in zip(keys, bits.values(len(keys)), strict=True):
+            sums[key] = value
