@@ -26,10 +26,10 @@ from fieldsum.planner.install import make_plan
 from fieldsum.ports import free_ports
 from fieldsum.sim.examples.build import make_workload
 from fieldsum.sim.examples.catalogue import example
+from fieldsum.sim.live.post import Post
 from fieldsum.sim.memory import collect_garbage_rarely
 from fieldsum.sim.network import Network
 from fieldsum.sim.patch import Patch, divide
-from fieldsum.sim.post import Post
 
 ROUNDS = 4
 

@@ -38,8 +38,8 @@ from fieldsum.config import (
 from fieldsum.planner.codec import decode_plan, encode_plan
 from fieldsum.planner.install import make_plan
 from fieldsum.query.model import load_queries
-from fieldsum.sim.host import host_folder
-from fieldsum.sim.live_record import record_live
+from fieldsum.sim.live.host import host_folder
+from fieldsum.sim.live.record import record_live
 from fieldsum.sim.patch import divide
 from fieldsum.sim.workload import World, load_workload
 from fieldsum.site import Survey

@@ -13,10 +13,10 @@ import numpy as np
 from threadpoolctl import threadpool_limits
 
 from benchmarks.national.check import bounds_held
-from fieldsum.engine.answers import merge
-from fieldsum.engine.archive import MODEL_ROUNDS
-from fieldsum.engine.ledger import Ledger
-from fieldsum.engine.model import AreaModel
+from fieldsum.engine.answers.merge import merge
+from fieldsum.engine.area.ledger import Ledger
+from fieldsum.engine.area.model import AreaModel
+from fieldsum.engine.live.archive import MODEL_ROUNDS
 from fieldsum.planner.install import make_plan
 from fieldsum.query.members import members
 from fieldsum.query.model import Query

@@ -14,7 +14,7 @@ from unittest.mock import Mock, patch
 
 from threadpoolctl import threadpool_limits
 
-from fieldsum.engine import attendance, rounds
+from fieldsum.engine.area import attendance, rounds
 from fieldsum.engine.local import LocalEngine
 from fieldsum.sim.examples.build import make_workload
 from fieldsum.sim.examples.catalogue import example

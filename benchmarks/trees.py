@@ -13,11 +13,11 @@ import numpy as np
 from scipy.sparse import csr_array
 from scipy.sparse.csgraph import dijkstra
 
-from fieldsum.planner import routing, trunks
 from fieldsum.planner.energy import Tariff
-from fieldsum.planner.forecast import outlook
+from fieldsum.planner.forecast.outlook import outlook
 from fieldsum.planner.install import make_plan
-from fieldsum.planner.relief import relieve
+from fieldsum.planner.trees import routing, trunks
+from fieldsum.planner.trees.relief import relieve
 from fieldsum.protocol.recipe import FIRST_ROUNDS
 from fieldsum.protocol.sums import decode_rolls
 from fieldsum.sim.network import Network

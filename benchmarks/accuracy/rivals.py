@@ -16,11 +16,11 @@ from fieldsum.planner.plan import Plan
 from fieldsum.query.contributors import Contributors
 from fieldsum.query.members import Members
 from fieldsum.query.model import Answer, Query
-from fieldsum.recovery import tracker
-from fieldsum.recovery.checks import check
-from fieldsum.recovery.motion import Motion
+from fieldsum.recovery.bounds.tails import risk
 from fieldsum.recovery.rows import Rows
-from fieldsum.recovery.tails import risk
+from fieldsum.recovery.tracking import tracker
+from fieldsum.recovery.tracking.checks import check
+from fieldsum.recovery.tracking.motion import Motion
 from fieldsum.site import Site
 
 COSINES_A_SIDE = 16

@@ -10,8 +10,8 @@ import pandas as pd
 
 from benchmarks.accuracy.gathering import Round
 from benchmarks.accuracy.questions import truth
-from fieldsum.engine.answers import merge
-from fieldsum.engine.model import AreaModel
+from fieldsum.engine.answers.merge import merge
+from fieldsum.engine.area.model import AreaModel
 from fieldsum.planner.plan import Plan
 from fieldsum.query.members import Members, members
 from fieldsum.query.model import Answer, Query

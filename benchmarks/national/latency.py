@@ -17,7 +17,7 @@ from benchmarks.national.service import SUBSCRIBERS_AN_API, Service
 from fieldsum.clock import Clock
 from fieldsum.cluster.layout import Role
 from fieldsum.engine.catalog import Catalog
-from fieldsum.engine.crew import share
+from fieldsum.engine.live.crew import share
 from fieldsum.site import load_site
 
 PROCESSES = 4

@@ -10,7 +10,7 @@ from functools import cached_property
 import numpy as np
 
 from fieldsum.planner.install import make_plan
-from fieldsum.planner.routing import route
+from fieldsum.planner.trees.routing import route
 from fieldsum.sim.workload import Workload
 from fieldsum.site import Site
 

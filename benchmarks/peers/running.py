@@ -14,8 +14,8 @@ import numpy as np
 from benchmarks.peers.design import Belief, Design, Total
 from benchmarks.peers.link import Relay
 from benchmarks.peers.timetable import make_timetable
-from fieldsum.engine.answers import merge
-from fieldsum.engine.model import AreaModel
+from fieldsum.engine.answers.merge import merge
+from fieldsum.engine.area.model import AreaModel
 from fieldsum.protocol.hardware import Board
 from fieldsum.query.members import members
 from fieldsum.query.model import Answer

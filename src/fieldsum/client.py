@@ -17,8 +17,8 @@ from urllib.parse import quote
 import httpx
 from pydantic import TypeAdapter, ValidationError
 
-from fieldsum.api import tables
-from fieldsum.api.alert_schemas import AlertInfo, AlertList
+from fieldsum.api.alerting.schemas import AlertInfo, AlertList
+from fieldsum.api.exports import tables
 from fieldsum.api.schemas import (
     AnswerPage,
     AnswerRow,

@@ -13,7 +13,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 import pytest
 from typer.testing import CliRunner
 
-from fieldsum.api.webhooks import MAX_UNDELIVERED
+from fieldsum.api.alerting.webhooks import MAX_UNDELIVERED
 from fieldsum.cli import app
 from tests.api.running import MEAN, NOW_ROUND, deployed, site_config
 from tests.store.running import PATIENCE_S

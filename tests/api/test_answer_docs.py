@@ -2,7 +2,7 @@
 
 import pytest
 
-from fieldsum.api.alert_schemas import AlertRequest, Notification
+from fieldsum.api.alerting.schemas import AlertRequest, Notification
 from fieldsum.api.schemas import AnswerRow
 from tests.query.docs import code_blocks
 

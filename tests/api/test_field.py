@@ -8,7 +8,7 @@ import pytest
 import shapely
 
 from fieldsum.api.outlines import heart_of, outlines_of
-from fieldsum.engine.archive import save_snapshot
+from fieldsum.engine.live.archive import save_snapshot
 from fieldsum.engine.snapshot import Field, Snapshot
 from fieldsum.planner.codec import decode_plan
 from fieldsum.sim.examples.build import make_workload

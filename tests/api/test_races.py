@@ -13,8 +13,8 @@ import pytest
 from fieldsum.api.app import create_app
 from fieldsum.api.service import Service
 from fieldsum.clock import Clock
-from fieldsum.planner import admission
-from fieldsum.planner.forecast import battery_years
+from fieldsum.planner.forecast import admission
+from fieldsum.planner.forecast.outlook import battery_years
 from tests.api.running import MEAN, NOW_ROUND, answer, install, site_config
 from tests.store.running import PATIENCE_S
 

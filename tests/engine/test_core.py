@@ -6,9 +6,10 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from fieldsum.engine import merger, rounds
+from fieldsum.engine.answers import merger
+from fieldsum.engine.area import rounds
+from fieldsum.engine.area.model import RoundView
 from fieldsum.engine.local import LocalEngine
-from fieldsum.engine.model import RoundView
 from fieldsum.planner.steering import SILENT_ROUNDS
 from fieldsum.protocol.backhaul import Delivery
 from fieldsum.protocol.sums import MAX_AGE, decode_sections, encode_sections

@@ -1,5 +1,5 @@
 from fieldsum.engine.catalog import Catalog
-from fieldsum.engine.desk import Desk
+from fieldsum.engine.live.desk import Desk
 from tests.engine.recording import mean, recording
 
 

@@ -7,11 +7,11 @@ from contextlib import asynccontextmanager, suppress
 import pytest
 
 from fieldsum.clock import Clock
-from fieldsum.engine import archive, history, runner
-from fieldsum.engine.archive import newest_rounds, read_snapshots
-from fieldsum.engine.crew import share
-from fieldsum.engine.history import TooMuchHistoryError, answer_past
-from fieldsum.engine.worker import Worker
+from fieldsum.engine.live import archive, history, runner
+from fieldsum.engine.live.archive import newest_rounds, read_snapshots
+from fieldsum.engine.live.crew import share
+from fieldsum.engine.live.history import TooMuchHistoryError, answer_past
+from fieldsum.engine.live.worker import Worker
 from tests.engine.recording import ROUND_S, mean, recording
 
 POLL_S = 0.05

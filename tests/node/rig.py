@@ -5,7 +5,7 @@ from dataclasses import replace
 
 import numpy as np
 
-from fieldsum.engine.decoding import decode
+from fieldsum.engine.area.decoding import decode
 from fieldsum.planner.install import make_plan
 from fieldsum.planner.steering import Situation, steer
 from fieldsum.protocol.backhaul import Delivery, Orders

@@ -1,7 +1,7 @@
 import pytest
 
-from fieldsum.planner.admission import explain
-from fieldsum.planner.forecast import battery_years
+from fieldsum.planner.forecast.admission import explain
+from fieldsum.planner.forecast.outlook import battery_years
 from fieldsum.planner.install import make_plan
 from fieldsum.query.language import parse
 from fieldsum.sim.examples.build import make_workload

@@ -6,9 +6,9 @@ import numpy as np
 import pytest
 
 from fieldsum.planner.codec import decode_plan, encode_plan
-from fieldsum.planner.forecast import expected_answers, outlook
+from fieldsum.planner.forecast.outlook import expected_answers, outlook
+from fieldsum.planner.forecast.weaknesses import find_weaknesses
 from fieldsum.planner.install import make_plan
-from fieldsum.planner.weaknesses import find_weaknesses
 from fieldsum.protocol.plan import MAX_CHILDREN
 from fieldsum.protocol.recipe import MAX_ZONES
 from tests.planner.sites import SITES, planned

@@ -7,11 +7,11 @@ import pytest
 
 from fieldsum.errors import FieldsumError
 from fieldsum.planner.codec import decode_plan, encode_plan
-from fieldsum.planner.forecast import battery_years, expected_answers, outlook
+from fieldsum.planner.forecast.outlook import battery_years, expected_answers, outlook
+from fieldsum.planner.forecast.weaknesses import find_weaknesses, sole_dependants
 from fieldsum.planner.install import make_plan
-from fieldsum.planner.links import estimate_links
-from fieldsum.planner.recipes import seat_flags, seat_mask
-from fieldsum.planner.weaknesses import find_weaknesses, sole_dependants
+from fieldsum.planner.sums.recipes import seat_flags, seat_mask
+from fieldsum.planner.trees.links import estimate_links
 from fieldsum.protocol.recipe import Tally
 from fieldsum.query.members import members
 from fieldsum.query.model import Query

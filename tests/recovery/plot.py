@@ -4,8 +4,8 @@ from datetime import UTC, datetime
 
 import numpy as np
 
-from fieldsum.engine.answers import merge
-from fieldsum.engine.model import AreaModel, RoundView
+from fieldsum.engine.answers.merge import merge
+from fieldsum.engine.area.model import AreaModel, RoundView
 from fieldsum.query.members import members
 from fieldsum.query.model import Answer, Query
 from fieldsum.recovery.equations import Equations

@@ -6,10 +6,10 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from fieldsum.recovery.arrays import pack, unpack
-from fieldsum.recovery.belief import Belief
 from fieldsum.recovery.blocks import Blocks
+from fieldsum.recovery.bounds.tails import rare_errors
 from fieldsum.recovery.rows import Rows
-from fieldsum.recovery.tails import rare_errors
+from fieldsum.recovery.tracking.belief import Belief
 
 any_seed = given(st.integers(0, 2**32))
 

@@ -5,9 +5,9 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from fieldsum.engine.answers import merge
-from fieldsum.engine.model import AreaModel
-from fieldsum.engine.partial import Partial
+from fieldsum.engine.answers.merge import merge
+from fieldsum.engine.answers.partial import Partial
+from fieldsum.engine.area.model import AreaModel
 from fieldsum.query.members import members
 from fieldsum.query.model import Query
 from tests.recovery.plot import Plot, holds

@@ -5,7 +5,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from fieldsum.engine.model import AreaModel
+from fieldsum.engine.area.model import AreaModel
 from tests.recovery.plot import Plot, field_error, holds, share_held
 
 pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning")

@@ -14,10 +14,10 @@ from fieldsum.config import Address, Base, Simulation
 from fieldsum.errors import FieldsumError
 from fieldsum.planner.install import make_plan
 from fieldsum.ports import free_ports
-from fieldsum.sim import host as host_module
 from fieldsum.sim.examples.build import make_workload
 from fieldsum.sim.examples.catalogue import example
-from fieldsum.sim.host import Host
+from fieldsum.sim.live import host as host_module
+from fieldsum.sim.live.host import Host
 from fieldsum.sim.meter import RoundLog
 from fieldsum.sim.record import RadioRecord
 from tests.store.running import make_config

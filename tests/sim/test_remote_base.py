@@ -8,8 +8,8 @@ import pytest
 
 from fieldsum.protocol.hardware import Send
 from fieldsum.protocol.modem import Call, Kind, Modem, ModemError, Reply, modem_key
-from fieldsum.sim import remote_base
-from fieldsum.sim.remote_base import RemoteBase
+from fieldsum.sim.live import remote_base
+from fieldsum.sim.live.remote_base import RemoteBase
 from tests.sim.bench import Scripted
 
 POLL_S = 3.0

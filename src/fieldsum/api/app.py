@@ -8,7 +8,10 @@ from fastapi.exceptions import RequestValidationError
 from prometheus_client import CollectorRegistry, ProcessCollector
 from starlette.exceptions import HTTPException
 
-from fieldsum.api import (
+from fieldsum.api import problems
+from fieldsum.api.limits import BodyLimit
+from fieldsum.api.pages import ConsolePages
+from fieldsum.api.routes import (
     alerts,
     answers,
     demo,
@@ -17,14 +20,11 @@ from fieldsum.api import (
     field,
     metrics,
     network,
-    problems,
     queries,
     questions,
     site,
     status,
 )
-from fieldsum.api.limits import BodyLimit
-from fieldsum.api.pages import ConsolePages
 from fieldsum.api.schemas import Problem
 from fieldsum.api.service import Service
 from fieldsum.errors import FieldsumError

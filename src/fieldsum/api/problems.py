@@ -9,7 +9,7 @@ from fastapi.exceptions import RequestValidationError
 from starlette.exceptions import HTTPException
 
 from fieldsum.api.schemas import Problem
-from fieldsum.engine.history import TooMuchHistoryError
+from fieldsum.engine.live.history import TooMuchHistoryError
 from fieldsum.errors import FieldsumError
 from fieldsum.query.grammar import LanguageError
 from fieldsum.query.model import QueryError

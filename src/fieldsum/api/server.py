@@ -12,9 +12,9 @@ import uvicorn
 import uvloop
 from threadpoolctl import threadpool_limits
 
+from fieldsum.api.alerting.webhooks import keep_alerts
 from fieldsum.api.app import create_app
 from fieldsum.api.service import Service
-from fieldsum.api.webhooks import keep_alerts
 from fieldsum.config import Api, Config, ConfigError
 from fieldsum.ports import check_free
 

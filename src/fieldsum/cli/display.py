@@ -7,7 +7,7 @@ from rich import box
 from rich.table import Column, Table
 from rich.text import Text
 
-from fieldsum.api.alert_schemas import AlertInfo
+from fieldsum.api.alerting.schemas import AlertInfo
 from fieldsum.api.schemas import AnswerRow, Explanation, Numbers, QueryInfo, ServiceStatus
 
 _COLOURS = {"ok": "green", "degraded": "yellow", "refused": "red"}

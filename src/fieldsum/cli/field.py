@@ -16,8 +16,8 @@ def field(
     """Run one field host, which simulates the sensors on one patch of ground."""
     native.use_if_built()
     from fieldsum.config import load_config
+    from fieldsum.sim.live.service import serve
     from fieldsum.sim.memory import collect_garbage_rarely
-    from fieldsum.sim.service import serve
 
     collect_garbage_rarely()
     serve(load_config(config), index)
@@ -33,7 +33,7 @@ def record(
     import asyncio
 
     from fieldsum.config import load_config
-    from fieldsum.sim.live_record import record_live
+    from fieldsum.sim.live.record import record_live
 
     asyncio.run(record_live(load_config(config), rounds, folder))
     typer.echo(f"The record is in {folder}")

@@ -34,7 +34,7 @@ def engine(
 ) -> None:
     """Run one engine worker, which turns the bases' sums into answers."""
     from fieldsum.config import load_config
-    from fieldsum.engine.worker import serve
+    from fieldsum.engine.live.worker import serve
 
     serve(load_config(config), index)
 

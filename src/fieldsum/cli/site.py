@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 if TYPE_CHECKING:
-    from fieldsum.planner.forecast import Outlook
+    from fieldsum.planner.forecast.outlook import Outlook
     from fieldsum.planner.plan import Plan
     from fieldsum.query.model import Query
     from fieldsum.site import Site
@@ -101,7 +101,7 @@ def rehearse(
 
 
 def _standing(site: "Site", path: Path | None) -> list["Query"]:
-    from fieldsum.planner.demand import default_queries
+    from fieldsum.planner.sums.demand import default_queries
     from fieldsum.query.check import check_query
     from fieldsum.query.model import load_queries
 
@@ -114,9 +114,9 @@ def _standing(site: "Site", path: Path | None) -> list["Query"]:
 
 
 def _report(site: "Site", names: Sequence[str], queries_path: Path | None) -> None:
-    from fieldsum.planner.forecast import outlook
+    from fieldsum.planner.forecast.outlook import outlook
+    from fieldsum.planner.forecast.weaknesses import find_weaknesses
     from fieldsum.planner.install import make_plan
-    from fieldsum.planner.weaknesses import find_weaknesses
 
     queries = _standing(site, queries_path)
     plan = make_plan(site, [query for query in queries if query.from_round == 0])
@@ -156,7 +156,7 @@ def _show_network(site: "Site", plan: "Plan", expected: "Outlook", names: Sequen
 
 
 def _show_accuracy(site: "Site", plan: "Plan", queries: Sequence["Query"]) -> None:
-    from fieldsum.planner.forecast import expected_answers
+    from fieldsum.planner.forecast.outlook import expected_answers
 
     rows = list(zip(queries, expected_answers(site, plan, queries), strict=True))
     rows.sort(key=lambda row: (row[1].meets(row[0]), -row[1].bound / (row[0].max_error or 1e-9)))

@@ -1,13 +1,13 @@
 """The engine of one area, with no socket and no clock.
 
 Work is split by area. An area's engine turns its deliveries into equations, its equations into a
-field, and the field into a partial for each query that has members there (rounds.py). It posts
+field, and the field into a partial for each query that has members there (area/). It posts
 each partial to the area that holds most of the query's members, whose engine merges them and
-publishes the answer (merger.py), and replies with a verdict that guides steering.
+publishes the answer (answers/), and replies with a verdict that guides steering.
 
 A driver feeds in deliveries, letters and the time, and calls `step` until it returns None, doing
 what each `Outcome` says. It comes back when there is more input, or at `wake_s`. Replay's driver
-is local.py and the live one is worker.py.
+is local.py and the live one is live/runner.py.
 
 A checkpoint with the input that followed it rebuilds the engine. The rebuilt one may have heard
 more by the time it closes a round than the first had, so its output need not be the same. That is
@@ -17,12 +17,12 @@ safe because the store takes each revision, and each successor to an area's orde
 from collections.abc import Iterable
 from typing import NamedTuple
 
+from fieldsum.engine.answers.mail import Letter, Report
+from fieldsum.engine.answers.merger import Merger
+from fieldsum.engine.area.rounds import Rounds
 from fieldsum.engine.catalog import Catalog
-from fieldsum.engine.mail import Letter, Report
-from fieldsum.engine.merger import Merger
 from fieldsum.engine.outcome import Outcome
 from fieldsum.engine.packing import pack, unpack
-from fieldsum.engine.rounds import Rounds
 from fieldsum.protocol.backhaul import Delivery, Orders
 from fieldsum.query.model import Answer
 

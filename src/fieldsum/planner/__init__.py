@@ -1,13 +1,12 @@
 """Trees, schedules, and which sums to gather.
 
-install      makes the `plan`, once, in these steps:
-    links                                  how good each link really is
-    territory, terrain, routing,
-    trunks, relief, shape                  who sends to whom
-    timing, schedule                       when, and on which frequency
-    demand, framing, zones, recipes        which sums each branch gathers
-    sparing                                which relays rest their probes
-plan         the result: its `layout`, each node's part (`seating`), its bytes (`codec`)
-steering     what is changed by radio afterwards
-forecast     what to expect of a plan (`energy`, `spending`), for `admission` and `weaknesses`
+install                 makes the plan, once, in three steps:
+    trees/              who sends to whom
+    timing, schedule    when, and on which frequency
+    sums/               what each branch gathers
+plan                    the result: each tree's `shape` and `layout`, each node's part
+                        (`seating`), and its bytes (`codec`)
+steering                what is changed by radio afterwards
+energy, spending        what a round costs one sensor, and a whole tree
+forecast/               what to expect of a plan, and of one more query
 """

@@ -16,19 +16,19 @@ import numpy as np
 
 from fieldsum.planner import energy, spending
 from fieldsum.planner.arrays import Floats, Ints
-from fieldsum.planner.demand import find_demand
-from fieldsum.planner.framing import Framer
 from fieldsum.planner.layout import NO_PROBE, Hearing, Layout
-from fieldsum.planner.links import Links, estimate_links
 from fieldsum.planner.plan import Plan
-from fieldsum.planner.recipes import allowance
-from fieldsum.planner.routing import route
 from fieldsum.planner.schedule import Scheduler
 from fieldsum.planner.shape import Shape
-from fieldsum.planner.sparing import Sparing
-from fieldsum.planner.terrain import Terrain
-from fieldsum.planner.territory import assign_areas, choose_hosts
+from fieldsum.planner.sums.demand import find_demand
+from fieldsum.planner.sums.framing import Framer
+from fieldsum.planner.sums.recipes import allowance
+from fieldsum.planner.sums.sparing import Sparing
 from fieldsum.planner.timing import easy_hops, max_roots, time_tree, unasked_copies
+from fieldsum.planner.trees.links import Links, estimate_links
+from fieldsum.planner.trees.routing import route
+from fieldsum.planner.trees.terrain import Terrain
+from fieldsum.planner.trees.territory import assign_areas, choose_hosts
 from fieldsum.protocol.plan import Air, Tree
 from fieldsum.protocol.recipe import Recipe
 from fieldsum.query.model import Query

@@ -12,7 +12,6 @@ import numpy as np
 from scipy.spatial import KDTree
 
 from fieldsum.planner.arrays import Floats, Ints
-from fieldsum.planner.links import Links
 from fieldsum.planner.shape import BASE, Shape
 from fieldsum.planner.timing import (
     AMPLE_PERIODS,
@@ -22,6 +21,7 @@ from fieldsum.planner.timing import (
     first_slot,
     last_door,
 )
+from fieldsum.planner.trees.links import Links
 from fieldsum.protocol.plan import Air, Tree
 from fieldsum.site import Site
 

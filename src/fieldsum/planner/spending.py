@@ -7,8 +7,8 @@ import numpy as np
 from fieldsum.planner import energy
 from fieldsum.planner.arrays import Floats, Ints
 from fieldsum.planner.layout import NO_PROBE, Layout
-from fieldsum.planner.recipes import seat_flags
 from fieldsum.planner.shape import BASE
+from fieldsum.planner.sums.recipes import seat_flags
 from fieldsum.protocol.recipe import MAX_PIECES, Recipe
 from fieldsum.site import Site
 

@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from fieldsum.planner.arrays import Flags, Ints
 from fieldsum.planner.layout import Branch
 from fieldsum.planner.plan import Plan
-from fieldsum.planner.recipes import MAX_TALLIES, seat_mask
+from fieldsum.planner.sums.recipes import MAX_TALLIES, seat_mask
 from fieldsum.protocol.backhaul import Orders
 from fieldsum.protocol.frames import notice_bytes
 from fieldsum.protocol.recipe import FIRST_FACTOR, FIRST_ROUNDS, MAX_CUTS, VERSIONS, Recipe, Tally

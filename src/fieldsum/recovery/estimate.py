@@ -7,9 +7,9 @@ import numpy as np
 
 from fieldsum.recovery.arrays import Flags, Floats
 from fieldsum.recovery.blocks import Blocks
-from fieldsum.recovery.habits import Spikes
 from fieldsum.recovery.probes import Scale
 from fieldsum.recovery.rows import Rows
+from fieldsum.recovery.tracking.habits import Spikes
 
 FIELD_SIGMAS = 2.2
 """A little over a Gaussian's 95%. See journal/bounds-that-hold.md."""

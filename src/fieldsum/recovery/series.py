@@ -7,16 +7,16 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fieldsum.recovery.arrays import Ints, pack, unpack
-from fieldsum.recovery.belief import Belief
 from fieldsum.recovery.blocks import Blocks
 from fieldsum.recovery.equations import Equations
 from fieldsum.recovery.estimate import Estimate
-from fieldsum.recovery.habits import Habits
-from fieldsum.recovery.motion import Motion
 from fieldsum.recovery.probes import Probes
 from fieldsum.recovery.rows import Rows
-from fieldsum.recovery.silence import RollCall, Silence
-from fieldsum.recovery.tracker import Forecast, Tracker
+from fieldsum.recovery.tracking.belief import Belief
+from fieldsum.recovery.tracking.habits import Habits
+from fieldsum.recovery.tracking.motion import Motion
+from fieldsum.recovery.tracking.silence import RollCall, Silence
+from fieldsum.recovery.tracking.tracker import Forecast, Tracker
 
 REMEMBERED_ROUNDS = 12
 """Longer than stranded sums are carried. An older round is rebuilt from its own sums alone."""

@@ -5,7 +5,7 @@ import io
 from collections.abc import Sequence
 
 from fieldsum.api.exports.series import Series, iso
-from fieldsum.api.tables import COLUMNS
+from fieldsum.api.exports.tables import COLUMNS
 from fieldsum.site import Site
 
 

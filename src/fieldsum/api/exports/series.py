@@ -9,9 +9,9 @@ import numpy as np
 import pyproj
 from numpy.typing import ArrayLike, NDArray
 
+from fieldsum.api.exports.tables import lines
 from fieldsum.api.problems import RequestError
 from fieldsum.api.schemas import AnswerRow, QueryInfo
-from fieldsum.api.tables import lines
 from fieldsum.query.members import Members
 
 

@@ -1,0 +1,1 @@
+"""The handlers. Each module has one `router`."""

@@ -1,0 +1,77 @@
+"""Answers as files. The suffix of the path chooses the format."""
+
+from collections.abc import Callable, Sequence
+from typing import Any, Literal, NamedTuple
+
+from fastapi import APIRouter, Response
+
+from fieldsum.api.access import Reader
+from fieldsum.api.exports import csv, fews, geojson, netcdf
+from fieldsum.api.exports.series import Series
+from fieldsum.api.problems import RequestError
+from fieldsum.api.routes.answers import During, Names, answers_during, checked_names
+from fieldsum.api.service import Service
+from fieldsum.query.model import Answer, Query
+from fieldsum.site import Site
+
+router = APIRouter(prefix="/v1", tags=["exports"], default_response_class=Response)
+
+
+class _Format(NamedTuple):
+    media_type: str
+    write: Callable[[Site, Sequence[Series]], bytes]
+    holds_revisions: bool
+
+
+_FORMATS = {
+    "csv": _Format("text/csv", csv.write, holds_revisions=True),
+    "geojson": _Format("application/geo+json", geojson.write, holds_revisions=True),
+    "xml": _Format("application/xml", fews.write, holds_revisions=False),
+    "nc": _Format("application/x-netcdf", netcdf.write, holds_revisions=False),
+}
+_FILES: dict[int | str, dict[str, Any]] = {
+    200: {"content": {format_.media_type: {} for format_ in _FORMATS.values()}}
+}
+
+
+@router.get("/answers/latest.{format}", responses=_FILES)
+async def export_latest(
+    service: Reader, format: Literal["csv", "geojson", "xml"], query: Names = ()
+) -> Response:
+    """Each active query's newest answer."""
+    batch = await service.feed.latest(await checked_names(service, query) or None)
+    known = service.directory.known
+    return await _file(service, format, [(known[i.answer.query], [i.answer]) for i in batch.items])
+
+
+@router.get("/queries/{name}/answers.{format}", responses=_FILES)
+async def export_history(
+    service: Reader, name: str, format: Literal["csv", "geojson", "xml", "nc"], period: During
+) -> Response:
+    """One query's answers as CSV, GeoJSON, Delft-FEWS PI-XML or CF-NetCDF."""
+    query = await service.directory.get(name)
+    if period.all_revisions and not _FORMATS[format].holds_revisions:
+        raise RequestError(f".{format} holds one value for each time: use .csv for all revisions")
+    most = service.limits.export_values // max(service.directory.members(query).cell_count, 1)
+    answers: list[Answer] = []
+    with service.computations.one():
+        async for some in answers_during(service, query, period):
+            answers += some
+            if len(answers) > most:
+                raise RequestError(f"one file holds {most} of these answers: give a start and end")
+    return await _file(service, format, [(query, answers)])
+
+
+async def _file(
+    service: Service, suffix: str, contents: Sequence[tuple[Query, list[Answer]]]
+) -> Response:
+    directory, format_ = service.directory, _FORMATS[suffix]
+
+    def write() -> bytes:
+        series = [
+            Series(directory.info(q), directory.members(q), [directory.row(q, a) for a in answers])
+            for q, answers in contents
+        ]
+        return format_.write(service.site, series)
+
+    return Response(await service.compute(write), media_type=format_.media_type)

@@ -1,0 +1,221 @@
+"""Asking: saving a standing query, weighing one first, or putting one to the past."""
+
+import itertools
+from collections.abc import Container, Mapping, Sequence
+from dataclasses import fields, replace
+from http import HTTPStatus
+from typing import Annotated, Any
+from urllib.parse import quote
+
+from fastapi import APIRouter, Body, Header, Request, Response
+from pydantic import BaseModel, ConfigDict, Discriminator, Field, Tag
+
+from fieldsum.api.access import Reader, Token
+from fieldsum.api.limits import while_connected
+from fieldsum.api.problems import ConflictError, RequestError
+from fieldsum.api.schemas import Explanation, PastAnswers, Reply, Saved
+from fieldsum.api.service import Service
+from fieldsum.engine.live.history import answer_past
+from fieldsum.planner.forecast import admission
+from fieldsum.query.check import check_name, check_query
+from fieldsum.query.language import Statement, parse
+from fieldsum.query.model import Query
+from fieldsum.query.render import to_sql
+from fieldsum.store.queries import OvertakenError
+
+router = APIRouter(prefix="/v1", tags=["queries"])
+
+_EXAMPLE = "SELECT AVG(moisture) FROM sensors EVERY 1 HOUR"
+
+
+class Sql(BaseModel):
+    model_config = ConfigDict(extra="forbid")
+
+    sql: str = Field(min_length=1, description="See docs/language.md.", examples=[_EXAMPLE])
+    name: str | None = Field(
+        default=None, description="One is made up if this and AS are left out."
+    )
+
+
+def _form(body: Any) -> str:
+    return "structured" if isinstance(body, dict) and "aggregate" in body else "text"
+
+
+Question = Annotated[
+    Annotated[Sql, Tag("text")] | Annotated[Query, Tag("structured")], Discriminator(_form), Body()
+]
+Key = Annotated[
+    str | None,
+    Header(max_length=200, description="A request with a key seen before saves nothing more."),
+]
+
+
+@router.post("/queries", responses={201: {"model": Saved, "description": "It is on disk."}})
+async def submit(
+    service: Reader,
+    token: Token,
+    question: Question,
+    request: Request,
+    response: Response,
+    idempotency_key: Key = None,
+) -> Reply:
+    """Save a standing query, which takes the write role. EXPLAIN, AT and BETWEEN save nothing."""
+    statement = await _understand(service, question)
+    if statement.explain:
+        return await _explain(service, statement)
+    if statement.past is not None:
+        return await while_connected(request.receive, _ask(service, statement))
+    service.tokens.admit(token, "write")
+    saved = await while_connected(request.receive, _save(service, statement, idempotency_key))
+    if saved.created:
+        response.status_code = HTTPStatus.CREATED
+        response.headers["Location"] = f"/v1/queries/{quote(saved.name)}"
+    return saved
+
+
+@router.post("/explain")
+async def explain(service: Reader, question: Question) -> Explanation:
+    """The bound to expect and the cost in battery life, if this were saved."""
+    return await _explain(service, await _understand(service, question))
+
+
+@router.post("/ask")
+async def ask(service: Reader, question: Question, request: Request) -> PastAnswers:
+    """Answer once from stored sums: AT or BETWEEN the times named, or else for the last round."""
+    statement = await _understand(service, question)
+    return await while_connected(request.receive, _ask(service, statement))
+
+
+async def _understand(service: Service, question: Sql | Query) -> Statement:
+    site, now = service.site, service.directory.round
+    if isinstance(question, Sql):
+        statement = await service.compute(lambda: parse(question.sql, site, now, question.name))
+    else:
+        query = replace(question, from_round=max(question.from_round, now), sql=None)
+        await service.compute(lambda: check_query(site, query))
+        statement = Statement((query,), explain=False, past=None, is_named=True)
+    for each in statement.queries:
+        _check_usable(each)
+    return statement
+
+
+async def _ask(service: Service, statement: Statement) -> PastAnswers:
+    directory = service.directory
+    rounds = statement.past or range(directory.round - 1, directory.round)
+    if rounds[0] < 0:
+        raise RequestError("no round has finished yet: ask again after the first")
+    with service.computations.one():
+        async with service.solving:
+            answers = await answer_past(
+                service.store,
+                service.site,
+                service.plan,
+                statement.queries,
+                rounds,
+                service.clock.now_s(),
+            )
+    by_name = {query.name: query for query in statement.queries}
+    return PastAnswers(
+        queries=[directory.info(query) for query in statement.queries],
+        answers=[directory.row(by_name[answer.query], answer) for answer in answers],
+    )
+
+
+async def _explain(service: Service, statement: Statement) -> Explanation:
+    weighed = await _weigh(service, await service.directory.all(), statement.queries)
+    return _explanation(service, weighed)
+
+
+async def _weigh(
+    service: Service, saved: Sequence[Query], queries: Sequence[Query]
+) -> admission.Admission:
+    standing = list(filter(service.directory.is_active, saved))
+    return await service.compute(
+        lambda: admission.explain(service.site, service.plan, standing, queries)
+    )
+
+
+def _explanation(service: Service, weighed: admission.Admission) -> Explanation:
+    first = weighed.queries[0]
+    return Explanation(
+        **{field.name: getattr(weighed, field.name) for field in fields(weighed)},
+        sql=first.sql if first.sql and len(weighed.queries) > 1 else to_sql(first, service.site),
+        unit=service.directory.unit(first),
+    )
+
+
+async def _save(service: Service, statement: Statement, key: str | None) -> Saved:
+    """Each query is weighed with all those before it.
+
+    On one server they take turns. If another server gets one in first, ours is weighed again.
+    """
+    with service.computations.one():
+        async with service.admitting:
+            while True:
+                # Names before the key, or a repeat saved in between would look like a stranger.
+                saved = {query.name: query for query in await service.directory.all()}
+                if earlier := await _saved_earlier(service, saved, statement, key):
+                    return _saved(service, earlier, None)
+                weighed = await _weigh(service, list(saved.values()), statement.queries)
+                if weighed.verdict == "refused":
+                    raise RequestError(f"refused: {weighed.reason}")
+                queries = weighed.queries
+                if not statement.is_named:
+                    queries = _with_free_names(saved, queries)
+                try:
+                    stored = await service.store.queries.save_all(queries, key, after=len(saved))
+                except OvertakenError:
+                    continue
+                if stored.created:
+                    return _saved(service, stored.queries, _explanation(service, weighed))
+
+
+async def _saved_earlier(
+    service: Service, saved: Mapping[str, Query], statement: Statement, key: str | None
+) -> list[Query]:
+    """A repeat is known by its key, or else by its name. Anything else under either conflicts."""
+    directory, asked = service.directory, statement.queries
+    earlier = [saved[query.name] for query in asked if query.name in saved]
+    if key and (keyed := await service.store.queries.saved_with(key)):
+        if not _ask_the_same(keyed, asked):
+            raise ConflictError(f"that key has saved a different query, {keyed[0].name!r}")
+        return keyed
+    is_repeat = _ask_the_same(earlier, asked) and all(map(directory.is_active, earlier))
+    if is_repeat and (statement.is_named or not key):
+        return earlier
+    if earlier and statement.is_named:
+        raise ConflictError(f"the name {earlier[0].name!r} is taken, and its answers are kept")
+    return []
+
+
+def _ask_the_same(earlier: Sequence[Query], asked: Sequence[Query]) -> bool:
+    """Allowing for what saving changes: when it starts, and perhaps a looser error."""
+
+    def gist(query: Query) -> Query:
+        return replace(query, name="gist", from_round=0, until_round=None, max_error=0, sql=None)
+
+    return len(earlier) == len(asked) and all(
+        gist(old) == gist(new) and old.max_error >= new.max_error
+        for old, new in zip(earlier, asked, strict=True)
+    )
+
+
+def _with_free_names(taken: Container[str], queries: Sequence[Query]) -> tuple[Query, ...]:
+    suffixes = itertools.chain([""], (f"-{number}" for number in itertools.count(2)))
+    free = next(s for s in suffixes if all(query.name + s not in taken for query in queries))
+    return tuple(replace(query, name=query.name + free) for query in queries)
+
+
+def _check_usable(query: Query) -> None:
+    check_name(query.name)
+    if query.until_round is not None and query.until_round <= query.from_round:
+        raise RequestError(f"'until_round' must be after round {query.from_round}")
+
+
+def _saved(service: Service, queries: list[Query], terms: Explanation | None) -> Saved:
+    return Saved(
+        name=queries[0].name,
+        created=terms is not None,
+        queries=list(map(service.directory.info, queries)),
+        admission=terms,
+    )

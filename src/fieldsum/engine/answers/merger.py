@@ -1,0 +1,189 @@
+"""Partials in, numbered revisions out, for the queries that are merged at one area.
+
+The store has the last word on what is published: the merger proposes a revision, and is told
+which answer stands under that number. So it needs no memory of old answers. After a restart, or
+beside a rival, it proposes revision 1, learns what exists, and goes on from there.
+"""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterable
+from dataclasses import dataclass, field, replace
+from typing import NamedTuple
+
+import numpy as np
+
+from fieldsum.engine.answers.mail import Report, Verdict
+from fieldsum.engine.answers.merge import merge
+from fieldsum.engine.answers.partial import Partial
+from fieldsum.engine.catalog import Catalog, Entry
+from fieldsum.engine.containment import contained
+from fieldsum.engine.outcome import Outcome
+from fieldsum.engine.packing import pack, unpack
+from fieldsum.planner.steering import STRAINED_SHARE
+from fieldsum.protocol.sums import MAX_AGE
+from fieldsum.query.model import Answer, Query
+
+DEADLINE = 1.5
+"""In rounds from a round's start. An area reports even if its base is silent, so this is reached
+only if no worker is running the area: see journal/when-a-round-closes.md."""
+HELD_ROUNDS = MAX_AGE + 2
+"""The partials of older rounds are recalled from the store if they are needed again."""
+
+_RANK = {"refused": 0, "degraded": 1, "ok": 2}
+
+
+class _Standing(NamedTuple):
+    revision: int
+    contributors: int
+    rank: int
+
+
+@dataclass(slots=True)
+class _Sheet:
+    """One round."""
+
+    is_whole: bool
+    """False if letters may have come before this sheet was opened."""
+    partials: dict[str, dict[int, tuple[int, bytes]]] = field(default_factory=dict)
+    """By query and area: the readings behind the partial, and the partial."""
+    standing: dict[str, _Standing] = field(default_factory=dict)
+    changed: set[str] = field(default_factory=set)
+
+
+class Merger:
+    def __init__(self, catalog: Catalog, area: int, patient_until_s: float) -> None:
+        self._catalog, self._area, self._patient_until_s = catalog, area, patient_until_s
+        self._sheets: dict[int, _Sheet] = {}
+        self._answered_round: dict[str, int] = {}
+        self._newest_round = -1
+        self._lost_through_round = -1
+
+    def receive(self, report: Report) -> None:
+        self._newest_round = max(self._newest_round, report.round)
+        sheet = self._sheet(report.round)
+        for name, partial in report.partials.items():
+            by_area = sheet.partials.setdefault(name, {})
+            if report.area not in by_area or report.readings > by_area[report.area][0]:
+                by_area[report.area] = report.readings, partial
+                sheet.changed.add(name)
+
+    def recall(self, round_: int, reports: Iterable[Report]) -> None:
+        for report in reports:
+            self.receive(report)
+        self._sheet(round_).is_whole = True
+
+    def settle(self, proposed: Answer, standing: Answer) -> None:
+        name, round_, sheet = standing.query, standing.round, self._sheet(standing.round)
+        sheet.standing[name] = _standing(standing)
+        self._answered_round[name] = max(round_, self._answered_round.get(name, -1))
+        if standing.published_s != proposed.published_s:
+            sheet.changed.add(name)
+
+    @property
+    def wake_s(self) -> float:
+        rounds = [round_ for _, round_ in self._unanswered()]
+        return self._deadline_s(min(rounds)) if rounds else math.inf
+
+    def step(self, now_s: float, caught_up_s: float) -> Outcome | None:
+        """First answers come before revisions. No query is in an outcome twice."""
+        round_s = self._catalog.site.round_s
+        begun = [(entry, r) for entry, r in self._unanswered() if r * round_s <= now_s]
+        work = [(e, r) for e, r in begun if self._is_ready(e, r, caught_up_s)] or self._changed()
+        if not work:
+            self._forget_old_rounds()
+            return None
+        for _, round_ in work:
+            if not self._sheet(round_).is_whole:
+                return Outcome(recall_round=round_)
+        outcome = Outcome()
+        verdicts: dict[tuple[int, int], dict[str, bool]] = defaultdict(dict)
+        for entry, round_ in work:
+            if answer := self._propose(entry, round_, now_s):
+                outcome.answers.append(answer)
+                is_strained = _is_strained(entry.query, answer)
+                for area in entry.places if answer.revision == 1 else ():
+                    verdicts[area, round_][answer.query] = is_strained
+        outcome.letters += [Verdict(area, r, some) for (area, r), some in verdicts.items()]
+        return outcome
+
+    def _unanswered(self) -> Iterable[tuple[Entry, int]]:
+        for name, entry in self._catalog.merged_at(self._area).items():
+            query = entry.query
+            first = max(query.from_round, self._answered_round.get(name, -1) + 1)
+            if query.is_due(round_ := first + -first % query.every):
+                yield entry, round_
+
+    def _is_ready(self, entry: Entry, round_: int, caught_up_s: float) -> bool:
+        sheet = self._sheet(round_)
+        has_every_area = len(sheet.partials.get(entry.query.name, ())) == len(entry.places)
+        return has_every_area or not sheet.is_whole or caught_up_s >= self._deadline_s(round_)
+
+    def _deadline_s(self, round_: int) -> float:
+        return max((round_ + DEADLINE) * self._catalog.site.round_s, self._patient_until_s)
+
+    def _changed(self) -> list[tuple[Entry, int]]:
+        """The answered queries with new partials, in the oldest round that has any."""
+        entries = self._catalog.merged_at(self._area)
+        for round_, sheet in sorted(self._sheets.items()):
+            names = [n for n in sheet.changed if self._answered_round.get(n, -1) >= round_]
+            sheet.changed -= {n for n in names if not entries[n].query.is_due(round_)}
+            if names := sorted(sheet.changed.intersection(names)):
+                return [(entries[name], round_) for name in names]
+        return []
+
+    def _propose(self, entry: Entry, round_: int, now_s: float) -> Answer | None:
+        name, sheet = entry.query.name, self._sheet(round_)
+        sheet.changed.discard(name)
+        partials = [data for _, data in sheet.partials.get(name, {}).values()]
+        before = sheet.standing.get(name)
+        answer = _merged(entry, round_, partials, before.revision + 1 if before else 1, now_s)
+        # More contributors, or as many and a better status.
+        return answer if before is None or _standing(answer)[1:] > before[1:] else None
+
+    def _sheet(self, round_: int) -> _Sheet:
+        if round_ not in self._sheets:
+            self._sheets[round_] = _Sheet(is_whole=round_ > self._lost_through_round)
+        return self._sheets[round_]
+
+    def _forget_old_rounds(self) -> None:
+        awaited = {round_ for _, round_ in self._unanswered()}
+        for round_ in self._sheets.keys() - awaited:
+            if round_ <= self._newest_round - HELD_ROUNDS:
+                del self._sheets[round_]
+                self._lost_through_round = max(self._lost_through_round, round_)
+
+    def dump(self) -> bytes:
+        changed = [(r, sorted(sheet.changed)) for r, sheet in self._sheets.items() if sheet.changed]
+        return pack([self._answered_round, self._newest_round, changed])
+
+    def load(self, data: bytes) -> None:
+        (self._answered_round, self._newest_round, changed), _ = unpack(data)
+        self._lost_through_round = self._newest_round
+        for round_, names in changed:
+            self._sheet(round_).changed = set(names)
+
+
+def _merged(
+    entry: Entry, round_: int, partials: list[bytes], revision: int, now_s: float
+) -> Answer:
+    query, areas = entry.query, len(entry.places)
+    with contained("merging", query=query.name, round=round_):
+        shares = [Partial.decode(data) for data in partials]
+        answer = merge(query, entry.members, round_, shares, revision, now_s)
+        if answer.reason and len(partials) < areas:
+            why = f"the engine had solved only {len(partials)} of the region's {areas} areas"
+            return replace(answer, reason=f"{answer.reason}; {why}")
+        return answer
+    refusal = merge(query, entry.members, round_, [], revision, now_s)
+    return replace(refusal, reason="the engine failed to work it out; its log says why")
+
+
+def _standing(answer: Answer) -> _Standing:
+    return _Standing(answer.revision, len(answer.contributors), _RANK[answer.status])
+
+
+def _is_strained(query: Query, answer: Answer) -> bool:
+    """Better sums can narrow the bound on the contributors, but not make the silent speak."""
+    is_wide = (np.array(answer.bound, float) > STRAINED_SHARE * query.max_error).any()
+    return bool(is_wide) and 2 * len(answer.contributors) > (answer.members or 0)

@@ -1,0 +1,93 @@
+"""Questions that nobody asked at the time, answered from stored sums with no radio traffic."""
+
+import asyncio
+from bisect import bisect_left
+from collections import defaultdict
+from collections.abc import Sequence
+
+from fieldsum.engine.answers.merge import merge
+from fieldsum.engine.answers.partial import Partial
+from fieldsum.engine.area.ledger import Ledger
+from fieldsum.engine.area.model import AreaModel, RoundView
+from fieldsum.engine.catalog import Catalog
+from fieldsum.engine.containment import contained
+from fieldsum.engine.live.archive import read_model
+from fieldsum.errors import FieldsumError
+from fieldsum.planner.plan import Plan
+from fieldsum.protocol.sums import MAX_AGE
+from fieldsum.query.model import Answer, Query
+from fieldsum.site import Site
+from fieldsum.store import Store
+
+WARM_UP_ROUNDS = 12
+"""Solved before the first round asked about: see journal/answering-about-the-past.md."""
+MAX_AREA_ROUNDS = 2_500
+"""The most solving that one question may ask for: a week of two areas, at ten minutes a round."""
+
+
+class TooMuchHistoryError(FieldsumError):
+    """A question about the past would take too long to answer."""
+
+
+async def answer_past(
+    store: Store,
+    site: Site,
+    plan: Plan,
+    queries: Sequence[Query],
+    rounds: Sequence[int],
+    now_s: float,
+) -> list[Answer]:
+    """One answer for each query in each of these ascending rounds. They are not stored."""
+    entries = await asyncio.to_thread(lambda: list(map(Catalog(site, plan).entry_for, queries)))
+    areas = sorted({area for entry in entries for area in entry.places})
+    needed = sorted({r - back for r in rounds for back in range(min(r, WARM_UP_ROUNDS) + 1)})
+    if (work := len(needed) * len(areas)) > MAX_AREA_ROUNDS:
+        raise TooMuchHistoryError(
+            f"this needs {work:,} rounds of an area solved again, and the limit is "
+            f"{MAX_AREA_ROUNDS:,}: ask about a shorter time or a smaller region"
+        )
+    partials: dict[tuple[str, int], list[Partial]] = defaultdict(list)
+    for area in areas if needed else ():
+        ledger = await read_ledger(store, Ledger(site, plan, area), area, needed)
+        model, first_round = await _earlier_model(store, site, plan, area, rounds[0])
+        for round_ in needed[bisect_left(needed, first_round) :]:
+            # A round at a time, so that the work stops soon after the asker has gone.
+            view = await asyncio.to_thread(_solve, model, ledger, round_)
+            for entry in entries:
+                if round_ in rounds and area in entry.places:
+                    partial = view.partial(entry.query, entry.members)
+                    partials[entry.query.name, round_].append(partial)
+    return await asyncio.to_thread(
+        lambda: [
+            merge(entry.query, entry.members, r, partials[entry.query.name, r], 1, now_s)
+            for r in rounds
+            for entry in entries
+        ]
+    )
+
+
+async def _earlier_model(
+    store: Store, site: Site, plan: Plan, area: int, round_: int
+) -> tuple[AreaModel, int]:
+    """One that has learnt the site if any is still kept, and the first round it has not seen."""
+    if kept := await read_model(store, area, round_):
+        with contained("loading a model", area=area, round=round_):
+            model = AreaModel(site, plan.areas[area])
+            model.load(kept[1])
+            return model, kept[0]
+    return AreaModel(site, plan.areas[area]), 0
+
+
+async def read_ledger(store: Store, ledger: Ledger, area: int, rounds: list[int]) -> Ledger:
+    for orders in await store.orders.history(area, rounds[0]):
+        if orders.issued_round <= rounds[-1] + MAX_AGE:
+            ledger.learn(orders)
+    wanted = {round_ + age for round_ in rounds for age in range(MAX_AGE + 1)}
+    for delivery in await store.deliveries.between(area, rounds[0], rounds[-1] + MAX_AGE):
+        if delivery.round in wanted:
+            ledger.add(delivery)
+    return ledger
+
+
+def _solve(model: AreaModel, ledger: Ledger, round_: int) -> RoundView:
+    return model.advance(round_, ledger.equations(round_))

@@ -1,0 +1,178 @@
+"""One area's engine on the live store, from its checkpoint until something goes wrong.
+
+The engine is touched only in the worker's one thinking thread, so that the event loop stays free
+to talk to the store while a round is being solved. Input waits for it in a queue of calls.
+"""
+
+import asyncio
+from collections import deque
+from collections.abc import Awaitable, Callable, Iterable
+from contextlib import aclosing, suppress
+from functools import partial
+from typing import NamedTuple
+
+from fieldsum.clock import Clock
+from fieldsum.engine.answers.mail import decode_letter, encode_letter
+from fieldsum.engine.containment import contained
+from fieldsum.engine.core import Engine
+from fieldsum.engine.live.archive import MODEL_ROUNDS, save_model, save_snapshot
+from fieldsum.engine.live.desk import Desk
+from fieldsum.engine.outcome import Outcome
+from fieldsum.protocol.backhaul import Orders
+from fieldsum.query.model import Answer
+from fieldsum.store import Store
+from fieldsum.store.backhaul import Delivered
+from fieldsum.store.log import Record
+
+PATIENCE_S = 4.0
+"""Real seconds that bases and other workers have to come back after an outage that we shared."""
+_LONGEST_NAP_S = 5.0
+"""The wall clock may be corrected during a nap."""
+
+
+class _Turn(NamedTuple):
+    outcome: Outcome | None = None
+    wake_s: float = 0.0
+    must_catch_up: bool = False
+
+
+class Runner:
+    def __init__(self, store: Store, clock: Clock, desk: Desk, area: int) -> None:
+        self._store, self._clock, self._desk, self._area = store, clock, desk, area
+        self._inputs: deque[Callable[[], None]] = deque()
+        self._woken = asyncio.Event()
+        self._caught_up_s = 0.0
+        self._orders = Orders(area)
+        self._engine: Engine
+
+    def wake(self) -> None:
+        self._woken.set()
+
+    async def run(self) -> None:
+        await self._resume()
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._follow_deliveries())
+            tasks.create_task(self._follow_mail())
+            while True:
+                self._woken.clear()
+                turn = await self._desk.think(self._take_turn)
+                if turn.outcome:
+                    await self._carry_out(turn.outcome)
+                elif turn.must_catch_up:
+                    await self._catch_up()
+                else:
+                    await self._save_checkpoint()
+                    await self._nap(turn.wake_s)
+
+    async def _resume(self) -> None:
+        checkpoint = await self._store.checkpoints.get(str(self._area))
+        await self._desk.refresh_queries(self._store)
+        patient_until_s = self._clock.now_s() + PATIENCE_S * self._clock.speed
+        start = partial(Engine, self._desk.catalog, self._area, patient_until_s)
+        self._engine = await self._desk.think(start)
+        if checkpoint is None or not await self._desk.think(
+            partial(self._restore, checkpoint.value)
+        ):
+            self._engine = await self._desk.think(start)
+            await self._find_what_was_answered()
+        # The orders of the checkpoint's own time are in it.
+        since_round = self._engine.next_round - 1
+        for orders in await self._store.orders.history(self._area, since_round):
+            self._inputs.append(partial(self._engine.obey, orders))
+            self._orders = orders
+        await self._catch_up()
+
+    def _restore(self, checkpoint: bytes) -> bool:
+        """False if it cannot be read, as when an older release wrote it."""
+        with contained("restoring a checkpoint", area=self._area):
+            self._engine.restore(checkpoint)
+            return True
+        return False
+
+    async def _find_what_was_answered(self) -> None:
+        """Otherwise the engine would propose every answer since each query was saved."""
+        names = await self._desk.think(lambda: list(self._desk.catalog.merged_at(self._area)))
+        barrier = await self._store.answers.barrier()
+        for name in names:
+            if latest := await self._store.answers.latest(name, barrier):
+                self._inputs.append(partial(self._engine.settle, latest, latest))
+
+    async def _catch_up(self) -> None:
+        """Following cannot tell silence from lag, as when this process has just been paused.
+
+        So no deadline is acted on until the store has been asked, after it, for all that it has.
+        """
+        cursor, asked_s = self._engine.cursor, self._clock.now_s()
+        delivered, letters, _ = await asyncio.gather(
+            self._store.deliveries.since(self._area, cursor.deliveries),
+            self._store.mail.since(self._area, cursor.letters),
+            self._desk.refresh_queries(self._store),
+        )
+        self._inputs.extend([partial(self._deliver, delivered), partial(self._read, letters)])
+        self._caught_up_s = asked_s
+
+    async def _follow_deliveries(self) -> None:
+        after = self._engine.cursor.deliveries
+        async with aclosing(self._store.deliveries.follow(self._area, after)) as batches:
+            async for delivered in batches:
+                self._inputs.append(partial(self._deliver, delivered))
+                if any(delivery.closes_round for delivery in delivered.deliveries):
+                    self.wake()
+
+    async def _follow_mail(self) -> None:
+        after = self._engine.cursor.letters
+        async with aclosing(self._store.mail.follow(self._area, after)) as pages:
+            async for letters in pages:
+                self._inputs.append(partial(self._read, letters))
+                self.wake()
+
+    def _deliver(self, delivered: Delivered) -> None:
+        if delivered.cursor > self._engine.cursor.deliveries:
+            for delivery in delivered.deliveries:
+                self._engine.deliver(delivered.cursor, delivery)
+
+    def _read(self, letters: Iterable[Record]) -> None:
+        for letter in letters:
+            if letter.cursor > self._engine.cursor.letters:
+                self._engine.read(letter.cursor, decode_letter(letter.data))
+
+    def _take_turn(self) -> _Turn:
+        while self._inputs:
+            self._inputs.popleft()()
+        now_s = self._clock.now_s()
+        if outcome := self._engine.step(now_s, self._caught_up_s):
+            return _Turn(outcome)
+        wake_s = self._engine.wake_s
+        return _Turn(wake_s=wake_s, must_catch_up=wake_s <= now_s)
+
+    async def _carry_out(self, outcome: Outcome) -> None:
+        store = self._store
+        writes: list[Awaitable[None]] = [self._publish(answer) for answer in outcome.answers]
+        writes += [store.mail.post(m.to, m.round, encode_letter(m)) for m in outcome.letters]
+        if snapshot := outcome.snapshot:
+            is_newest = snapshot.round == self._engine.next_round - 1
+            writes.append(save_snapshot(store, snapshot, is_newest))
+        await asyncio.gather(*writes)
+        if outcome.orders:
+            await store.orders.replace(self._orders, outcome.orders)
+            self._orders = outcome.orders
+        if (round_ := outcome.recall_round) is not None:
+            letters = (decode_letter(r.data) for r in await store.mail.around(self._area, round_))
+            self._inputs.append(partial(self._engine.recall, round_, letters))
+
+    async def _publish(self, answer: Answer) -> None:
+        standing = await self._store.answers.publish(answer)
+        self._inputs.append(partial(self._engine.settle, answer, standing))
+
+    async def _save_checkpoint(self) -> None:
+        engine, think = self._engine, self._desk.think
+        if not engine.needs_checkpoint:
+            return
+        if engine.next_round // MODEL_ROUNDS > engine.checkpoint_round // MODEL_ROUNDS:
+            await save_model(self._store, self._area, engine.next_round, await think(engine.model))
+        await self._store.checkpoints.put(str(self._area), await think(engine.checkpoint))
+
+    async def _nap(self, until_s: float) -> None:
+        with suppress(TimeoutError):
+            async with asyncio.timeout(min(self._clock.wall_delay_s(until_s), _LONGEST_NAP_S)):
+                await self._woken.wait()

@@ -1,0 +1,92 @@
+"""A live engine worker: it runs its share of the areas, and keeps nothing of its own."""
+
+import asyncio
+from collections import deque
+from contextlib import aclosing
+
+import structlog
+from threadpoolctl import threadpool_limits
+
+from fieldsum.config import Config, ConfigError
+from fieldsum.engine.catalog import Catalog
+from fieldsum.engine.live.crew import Crew, share
+from fieldsum.engine.live.desk import Desk
+from fieldsum.engine.live.runner import Runner
+from fieldsum.errors import FieldsumError
+from fieldsum.planner.codec import decode_plan
+from fieldsum.planner.plan import Plan
+from fieldsum.processes import run_until_signalled
+from fieldsum.site import Site, load_site
+from fieldsum.store import Store
+
+_RETRY_S = 0.5
+_HANDOVER_ROLL_CALLS = 6
+"""An area is kept for this long after its own worker is back, which has yet to load it."""
+
+_log = structlog.get_logger()
+
+
+class Worker:
+    def __init__(self, config: Config, index: int, store: Store, site: Site, plan: Plan) -> None:
+        self._config, self._index, self._store = config, index, store
+        self._clock = config.clock.told_by(store.unix_s)
+        self._areas = list(plan.areas)
+        self._desk = Desk(Catalog(site, plan))
+        self._runners: dict[int, Runner] = {}
+
+    async def run(self) -> None:
+        """Until it is cancelled."""
+        crew = Crew(self._store, self._config.workers, self._index)
+        running: dict[int, asyncio.Task[None]] = {}
+        shares: deque[set[int]] = deque(maxlen=_HANDOVER_ROLL_CALLS)
+        try:
+            async with asyncio.TaskGroup() as tasks, aclosing(crew.watch()) as roll_calls:
+                tasks.create_task(self._watch_queries())
+                async for alive in roll_calls:
+                    shares.append(share(self._areas, self._config.workers, alive, self._index))
+                    mine = set().union(*shares)
+                    if mine != running.keys():
+                        _log.info("running areas", worker=self._index, areas=sorted(mine))
+                    for area in running.keys() - mine:
+                        running.pop(area).cancel()
+                        self._runners.pop(area, None)
+                    for area in mine - running.keys():
+                        running[area] = tasks.create_task(self._keep_running(area))
+        finally:
+            await crew.leave()
+            self._desk.close()
+
+    async def _keep_running(self, area: int) -> None:
+        """After any doubt about what the store took, the engine is rebuilt from the store."""
+        while True:
+            runner = self._runners[area] = Runner(self._store, self._clock, self._desk, area)
+            try:
+                await runner.run()
+            except* FieldsumError as trouble:
+                _log.warning("restarting an area", area=area, why=str(trouble.exceptions[0]))
+            except* Exception:
+                _log.exception("restarting an area", area=area)
+            await asyncio.sleep(_RETRY_S)
+
+    async def _watch_queries(self) -> None:
+        async with aclosing(self._store.queries.watch()) as lists:
+            async for queries in lists:
+                self._desk.take_queries(queries)
+                for runner in self._runners.values():
+                    runner.wake()
+
+
+def serve(config: Config, index: int) -> None:
+    """Run one worker until it is interrupted or terminated."""
+    if not 0 <= index < config.workers:
+        raise ConfigError(f"no worker {index}: the config has {config.workers}, counted from 0")
+    site = load_site(config.site, with_survey=False)
+
+    async def work() -> None:
+        async with Store.open(config) as store:
+            worker = Worker(config, index, store, site, decode_plan(await store.plan()))
+            await worker.run()
+
+    # More cores are used by running more workers.
+    with threadpool_limits(1):
+        run_until_signalled(work())

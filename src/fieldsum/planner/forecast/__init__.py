@@ -1,0 +1,1 @@
+"""What to expect: of a plan (`outlook`), one more query (`admission`), a site (`weaknesses`)."""

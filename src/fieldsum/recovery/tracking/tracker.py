@@ -1,0 +1,172 @@
+"""Following one channel of one area from round to round.
+
+The readings are not sparse, but their change since the last round is mostly weather, which is
+smooth. Each sensor departs from the weather in its own way, in proportion to it. A round goes:
+
+1. Read the weather from this round's own sums, and move every level by it (weather.py).
+2. Hold the moved belief against the sums (checks.py). A block that fails loses its certainty; the
+   rest set the scale of all variances (habits.py).
+3. Only then learn from the sums (kalman.py).
+
+docs/why-the-bounds-hold.md has the argument, and journal/recovering-the-field.md the constants.
+"""
+
+from dataclasses import dataclass, replace
+from functools import cached_property
+from typing import NamedTuple, Self
+
+import numpy as np
+
+from fieldsum.recovery.arrays import Floats, Ints
+from fieldsum.recovery.estimate import Estimate
+from fieldsum.recovery.probes import Probes
+from fieldsum.recovery.rows import Rows
+from fieldsum.recovery.tracking.belief import Belief
+from fieldsum.recovery.tracking.checks import check
+from fieldsum.recovery.tracking.first_guess import first_guess
+from fieldsum.recovery.tracking.habits import Habits
+from fieldsum.recovery.tracking.motion import Motion
+from fieldsum.recovery.tracking.silence import RollCall, Silence, remoteness
+from fieldsum.recovery.tracking.weather import read_weather
+
+FIRST_NOISE_SPREADS = 0.05
+LEAST_NOISE_SPREADS = 0.005
+SUSPECT_CHECKS = 16
+"""A block that fails twice within this many rounds is believed to have really changed."""
+STRANGER_SPREADS = 2.0
+"""However long a sensor is silent, it is no more of a mystery than this."""
+
+
+class Forecast(NamedTuple):
+    """Each reading of a round, as it was expected before the filter learnt from that round."""
+
+    mean: Floats
+    """Above the lowest reading, so that single precision is enough."""
+    sigma: Floats
+    unwatched: Floats
+
+
+@dataclass(frozen=True)
+class Tracker:
+    """Never changed: each round makes the next."""
+
+    probes: Probes
+    belief: Belief
+    habits: Habits
+    silence: Silence
+    motion: Motion
+    suspect: Ints
+    """For how many more checks each sensor's block is on trial."""
+
+    @classmethod
+    def start(cls, probes: Probes, sums: Rows) -> Self:
+        """A tracker that knows only what these first sums suggest."""
+        count, guess = len(probes), first_guess(sums.pieces(), probes.scale)
+        belief = Belief.independent(np.full(count, guess.mean), np.full(count, guess.own))
+        belief = belief.ready_for(sums)
+        belief = belief.loosened(0.0, guess.shared * probes.likeness(belief.blocks))
+        habits = Habits(noise=FIRST_NOISE_SPREADS**2 * guess.own)
+        return cls._fresh(probes, belief, habits, np.full(count, guess.shared))
+
+    def rewound(self, forecast: Forecast) -> Self:
+        """A tracker for a past round, of which only the forecast was kept."""
+        mean, sigma, unwatched = (array.astype(np.float64) for array in forecast)
+        belief = Belief.independent(self.probes.scale.low + mean, sigma**2)
+        return self._fresh(self.probes, belief, self.habits, unwatched**2)
+
+    @classmethod
+    def _fresh(cls, probes: Probes, belief: Belief, habits: Habits, unwatched: Floats) -> Self:
+        silence, motion = Silence.none(unwatched), Motion.still(len(probes))
+        return cls(probes, belief, habits, silence, motion, np.zeros(len(probes), np.int8))
+
+    @cached_property
+    def _spread(self) -> float:
+        variance = np.var(self.belief.mean) + np.median(self.belief.variance) + self.habits.noise
+        return max(float(np.sqrt(variance)), self.probes.scale.step)
+
+    def step(
+        self, sums: Rows, tallies: Rows, roll: RollCall, rounds: int
+    ) -> tuple[Self, Estimate, Forecast]:
+        """Take in the round that is `rounds` after the last."""
+        spread = self._spread
+        moved, novelty = self._moved(sums, roll, rounds)
+        checked, readings, rescale = moved._checked(sums, novelty, spread)
+        news = readings.against(sums)
+        learnt = checked.belief.updated(news).scaled(rescale)
+        known = readings.updated(news).scaled(rescale)
+        estimate = checked._estimate(known, learnt, sums, tallies, roll, spread)
+
+        sigma = np.hypot(np.sqrt(readings.variance), checked.motion.unseen)
+        doubts = sigma + estimate.drift, estimate.unwatched + estimate.drift
+        forecast = Forecast(*np.array([readings.mean - self.probes.scale.low, *doubts], np.float32))
+
+        ceiling = np.minimum(1, STRANGER_SPREADS * spread / np.sqrt(learnt.variance))
+        learnt = learnt.scaled(np.where(sums.heard, 1, ceiling))
+        return replace(checked, belief=learnt.compact()), estimate, forecast
+
+    def _moved(self, sums: Rows, roll: RollCall, rounds: int) -> tuple[Self, Floats]:
+        """Carried on to this round by its weather; with how new its sums were."""
+        probes, spread, heard = self.probes, self._spread, sums.heard
+        least_noise = max((LEAST_NOISE_SPREADS * spread) ** 2, probes.scale.step**2 / 12)
+        habits = replace(self.habits, noise=max(self.habits.noise, least_noise))
+        belief, expected = self.belief.ready_for(sums), habits.persistence * self.motion.last
+        news = belief.moved(expected).loosened(habits.noise).against(sums)
+        weather, remote = read_weather(probes, news, heard), remoteness(probes, heard)
+        motion, stir = self.motion.after(weather, expected, remote, rounds, spread)
+        shared = probes.likeness(belief.blocks) * belief.blocks.outer(np.sqrt(stir.shared))
+        belief = belief.moved(stir.change).loosened(stir.own + habits.wander * rounds, shared)
+        if len(sums):
+            habits = habits.with_trend(self.motion.last, motion.last)
+            habits = habits.with_roughness(weather.roughness, least_noise)
+        silence = self.silence.after(rounds, roll, stir.change, stir.unwatched)
+        moved = replace(self, belief=belief, habits=habits, silence=silence, motion=motion)
+        return moved, news.novelty(habits.noise)
+
+    def _checked(self, sums: Rows, novelty: Floats, spread: float) -> tuple[Self, Belief, Floats]:
+        """After its check; with a belief about the readings, and a factor on each sigma."""
+        belief, habits = self.belief, self.habits
+        findings = check(belief.loosened(habits.noise).against(sums), sums.heard, novelty)
+        # A first surprise may be one probe's spike, gone next round. A second is a real change.
+        lasting = np.where(self.suspect > 0, findings.missing, 0)
+        belief = belief.loosened(lasting)
+        passing = findings.missing - lasting + habits.spikes(spread).unnoticed(belief)
+        readings = belief.loosened(habits.noise + passing)
+        suspect = np.where(findings.missing > 0, SUSPECT_CHECKS, self.suspect - findings.checked)
+        suspect = suspect.clip(0).astype(np.int8)
+
+        habits, factor = habits.checked(findings, belief.variance)
+        if len(sums):
+            jumps = findings.jump[findings.jump > 0].clip(max=self.probes.scale.span)
+            habits = habits.with_jumps(jumps, int(sums.heard.sum()))
+        rescale = np.sqrt(findings.factors(factor))[belief.blocks.block]
+        return replace(self, belief=belief, habits=habits, suspect=suspect), readings, rescale
+
+    def _estimate(
+        self,
+        known: Belief,
+        levels: Belief,
+        sums: Rows,
+        tallies: Rows,
+        roll: RollCall,
+        spread: float,
+    ) -> Estimate:
+        """`known` is the belief about the readings, once it has learnt from the sums."""
+        caution, unseen, pieces = self.habits.caution, self.motion.unseen, sums.pieces()
+        known = replace(
+            known, covariance=known.covariance * caution**2 + known.blocks.outer(unseen)
+        )
+        return Estimate(
+            scale=self.probes.scale,
+            mean=known.mean + pieces.shared_out(pieces.residual(known.mean)),
+            blocks=known.blocks,
+            covariance=known.covariance,
+            level_sigma=np.sqrt(levels.variance) * caution,
+            unwatched=np.hypot(np.sqrt(self.silence.unwatched) * caution, unseen),
+            drift=self.silence.drift(self.probes, known, spread) + pieces.shared_out(pieces.slack),
+            presence=self.silence.presence(roll),
+            spread=spread,
+            spikes=self.habits.spikes(spread),
+            heard=sums.heard,
+            pieces=pieces,
+            tallies=tallies,
+        )

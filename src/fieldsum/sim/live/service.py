@@ -1,0 +1,83 @@
+"""A field host's process: the host runs in a thread, and this keeps it in touch with the store."""
+
+import asyncio
+import signal
+from concurrent.futures import Future
+from functools import partial
+from threading import Event
+
+from threadpoolctl import threadpool_limits
+
+from fieldsum.config import Config, ConfigError, Simulation
+from fieldsum.disk import replace_file
+from fieldsum.planner.codec import decode_plan
+from fieldsum.planner.plan import Plan
+from fieldsum.sim.live.host import Host, host_folder
+from fieldsum.sim.meter import RoundLog
+from fieldsum.sim.workload import load_world
+from fieldsum.site import load_site
+from fieldsum.store import Store
+from fieldsum.store.link import insist
+
+
+def serve(config: Config, index: int) -> None:
+    """Run one field host until it is interrupted or terminated."""
+    simulation = simulation_of(config)
+    if not 0 <= index < len(simulation.hosts):
+        raise ConfigError(
+            f"no field host {index}: the config has {len(simulation.hosts)}, counted from 0"
+        )
+    with threadpool_limits(1):
+        asyncio.run(_serve(config, simulation, index))
+
+
+def simulation_of(config: Config) -> Simulation:
+    if config.simulation is None:
+        raise ConfigError("the config has no [simulation], so there is no simulated field")
+    return config.simulation
+
+
+async def _serve(config: Config, simulation: Simulation, index: int) -> None:
+    site = load_site(config.site, with_survey=False)
+    world = load_world(simulation.workload / "world", site)
+    plan = await _installed_plan(config, index)
+    loop, stop = asyncio.get_running_loop(), Event()
+    logs: asyncio.Queue[RoundLog] = asyncio.Queue()
+
+    def on_round(ended: RoundLog) -> None:
+        if simulation.record:
+            loop.call_soon_threadsafe(logs.put_nowait, ended)
+
+    async def press(button: bytes) -> bytes:
+        name, round_ = button.decode(errors="replace"), int(config.clock.now_s() // site.round_s)
+        said: Future[str] = Future()
+        host.errands.put(lambda: said.set_result(host.demo.press(name, host.field, round_)))
+        return (await asyncio.wrap_future(said)).encode()
+
+    async def keep_in_touch() -> None:
+        store = await insist(partial(Store.connect, config))
+        try:
+            if simulation.demo:
+                await store.signals.listen("demo", press)
+            while ended := await logs.get():
+                await insist(partial(store.radio.put, f"{ended.round}.{index}", ended.encode()))
+        finally:
+            await store.close()
+
+    host = Host(config, simulation, index, site, world, plan, on_round)
+    for number in (signal.SIGINT, signal.SIGTERM):
+        loop.add_signal_handler(number, stop.set)
+    in_touch = asyncio.create_task(keep_in_touch())
+    try:
+        await asyncio.to_thread(host.run, stop)
+    finally:
+        in_touch.cancel()
+
+
+async def _installed_plan(config: Config, index: int) -> Plan:
+    """Kept on disk, so that the sensors, like real ones, start whether or not the store is up."""
+    path = host_folder(config, index) / "plan"
+    if not path.exists():
+        async with Store.open(config) as store:
+            replace_file(path, await store.plan())
+    return decode_plan(path.read_bytes())
