@@ -16,6 +16,7 @@ and are not in this repository. `fieldsum example` writes worlds of our own in t
 - [Getting a frame across a link that loses one in five](asking-again.md)
 - [The allowance](the-allowance.md)
 - [Keeping time](keeping-time.md)
+- [Calling for the time, and the fifth promise after a restart](calling-for-the-time.md)
 - [Repairing routes](repairing-routes.md)
 - [Where the charge goes](where-the-charge-goes.md)
 

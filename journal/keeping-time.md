@@ -39,8 +39,23 @@ allow 6,900 mC for the day.
 | listen for a control frame, which states the time | 3.1 years |
 | let any known neighbour's sums give the place in the round, then listen only when the parent would ask | 4.5 years |
 
-On the final code `faults` gives 3.1 to 4.7 years over eight seeds. Runs of nearly the same code gave
-1.9 and 2.0, each because one sensor's search failed three times.
+That gave 3.1 to 4.7 years over eight seeds, but 1.9 and 2.0 on nearly the same code, each time
+because one sensor's search failed three times. Two more changes followed, measured on the 360
+restarts of seed 2:
+
+| search | back without missing a further round | longest search | first battery |
+| --- | --- | --- | --- |
+| as above | 73 | 1,207 s | 3.2 years |
+| read the round from the tag of those sums, by trying rounds in turn | 271 | 1,565 s | 2.4 |
+| and after a frame that was held or resent, glance at that moment instead of sweeping | 274 | 723 s | 4.4 |
+
+We had blamed sensors with few neighbours. The 1,565 s was a trunk sensor with four good ones: trunk
+sensors often hold their frames, and a held frame does not tell the time. Trying rounds is real work
+for a small processor, which the radio model does not charge. So the round is saved now and then, and
+only blank flash makes it more than a thousand tags.
+
+A clock that has not been set for 12 days is now given up too. Before, it drifted out of its widest
+window and never came back. When many are lost together they [call](calling-for-the-time.md).
 
 The worst case is still a sensor that wakes just after its neighbourhood has sent, and waits most of
 a round. We weighed beacons from its parent, and did not build them: to cut the worst case and not

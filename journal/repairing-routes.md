@@ -55,8 +55,13 @@ found that an outage of 3.6 rounds ordered a move and recalled it in flight, and
 site heard for ten rounds. The engine now waits 7 rounds, about what a move and its return cost, and
 then stays at least 12.
 
+A base that lived but heard nothing kept closing empty rounds, so its area never moved. The engine
+could have counted readings instead, but could not then tell when to move back. Now a base that hears
+no frame at all, even one meant for another, does not close the round. With one base jammed for good,
+useful answers rose from 21% to 67%, and 94% were heard again 16 rounds on.
+
 ## Not solved
 
-- If the sensors around a base all die while the base lives, no move is ordered.
+- A base that hears a little, but not enough, keeps its area.
 - Each area has one refuge, and a host takes one guest at a time.
 - Repairs accumulate. Nothing replans a whole tree by radio, or balances it by remaining charge.

@@ -38,10 +38,7 @@ purpose would be to raise the median, so we did not.
 `python -m tests.node.swarm 1 10000` ran at 6e63c37, the last change to the sensor: 10,000 random
 networks and faults, no wrong sum, no reading counted twice, and a worst ratio of 3.00.
 
-## Where the promise still fails
+## What this did not cover
 
-- **A restart forgets what was sent.** A restarted sensor starts with one spare frame and regains
-  more over the hour. That held in every test, but is not a proof.
-- **The median is zero while over half of the living sensors are searching for the time,** since a
-  sensor with no time can send nothing that anyone would hear. The same goes for rounds of over an
-  hour. [The independent check](independent-check.md) has the cases.
+A restart forgot what had been sent, and sensors that had lost the time sent nothing. Both broke the
+promise, and [calling for the time](calling-for-the-time.md) tells how they were mended.

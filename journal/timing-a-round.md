@@ -43,3 +43,17 @@ and 68%). `fieldsum site` reports such a site.
 With one frame an hour, three times the median leaves two to spare, so frames are sent more than once
 unasked. With hourly rounds, three copies heard 95.0% and lasted 35 years; four, 95.7% and 26; five,
 98.1% and 20. We stop at three.
+
+## Where sensors huddle
+
+With 400 sensors all in earshot of one base, only three in four were heard. The tree is shallow, so
+every sensor wanted the same 30 seconds, 50 to a frequency, while a minute lay unused before them.
+
+| slots | useful: 400 in a huddle | 300 near a base | 600 on one frequency |
+| --- | --- | --- | --- |
+| near the wanted tick, colliding if need be | .68 | .78 | .90 |
+| earlier rather than collide, if the subtree has time | .52 | .98 | .92 |
+| **and keep clear of 64 rivals, not 40** | .99 | .98 | .94 |
+
+The middle row misled us for a moment: spreading out is no use to a sensor that does not know of the
+rival in the slot it moves to.
