@@ -26,7 +26,7 @@ question was whether a lost sensor has anything useful to say.
 | another lost sensor | the link's, if both are on one frequency | it learns *when* to listen, and need not sweep |
 
 Hence the call (`node/calls.py`). We judged it by taking it out of the finished code. These sites
-have 600 to 6,000 sensors and run for 8 to 12 hours, one seed each. Years are low because the run's
+have 600 to 6,000 sensors and run for 8 to 40 hours, one seed each. Years are low because the run's
 one search is counted as if it recurred that often.
 
 | site: useful, and years | before (9e80b6e) | new code without calls | with calls (8846620) |

@@ -58,7 +58,7 @@ then stays at least 12.
 A base that lived but heard nothing kept closing empty rounds, so its area never moved. The engine
 could have counted readings instead, but could not then tell when to move back. Now a base that hears
 no frame at all, even one meant for another, does not close the round. With one base jammed for good,
-useful answers rose from 21% to 67%, and 94% were heard again 16 rounds on.
+useful answers rose from 21% to 67%, and 95% were heard again 16 rounds on.
 
 ## Not solved
 
