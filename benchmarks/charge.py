@@ -18,9 +18,10 @@ from fieldsum.protocol import frames
 from fieldsum.protocol.backhaul import Delivery, Orders
 from fieldsum.protocol.sums import decode_rolls
 from fieldsum.sim.field import Field
-from fieldsum.sim.meter import MC_PER_MAH, RoundLog
+from fieldsum.sim.meter import RoundLog
 from fieldsum.sim.workload import Workload, load_workload
 from fieldsum.station.core import Station
+from fieldsum.units import MC_PER_MAH, YEAR_S
 
 SECRET = b"benchmark"
 KINDS = ("sums", "again", "ask", "notice", "knock")
@@ -96,7 +97,7 @@ def report(network: Network) -> None:
     print(f"messages a sensor-hour: {each.sum():.2f} ({kinds})")
 
     charge = sum(log.charge_mc(site) for log in logs) / rounds
-    years = site.battery_mah * MC_PER_MAH / charge * site.round_s / 3600 / 8766
+    years = site.battery_mah * MC_PER_MAH / charge * site.round_s / YEAR_S
     print(f"battery years: first {years.min():.2f}, median {np.median(years):.2f}")
     listening = sum(log.listen_s for log in logs) * radio.rx_ma / rounds
     probe_mc = np.array([channel.sample_mc for channel in site.channels])

@@ -8,9 +8,9 @@ from benchmarks.peers.running import Run
 from fieldsum.query.members import members
 from fieldsum.query.model import Answer, Query
 from fieldsum.sim.meter import FLASH_WRITE_MC
-from fieldsum.sim.record import HOURS_PER_YEAR
 from fieldsum.sim.workload import Workload
 from fieldsum.site import Site
+from fieldsum.units import MC_PER_MAH, YEAR_S
 
 UNPLANNED_BOXES, UNPLANNED_SIDE_M = 300, 1500
 Figures = dict[str, float]
@@ -36,7 +36,7 @@ def _radio(workload: Workload, log: dict[str, np.ndarray], rounds: range) -> Fig
     other_mc = sum(log[name][rounds].sum(axis=0) * price for name, price in prices_mc.items())
     sending_s = np.bincount(sender, radio.frame_s + size * radio.byte_s, count)
     mean_ma = (other_mc + sending_s * radio.tx_ma) / run_s
-    years = site.battery_mah / (mean_ma + radio.sleep_ua / 1000) / HOURS_PER_YEAR
+    years = site.battery_mah * MC_PER_MAH / (mean_ma + radio.sleep_ua / 1000) / YEAR_S
 
     minute, minutes = ((log["time_s"][counted] - from_s) // 60).astype(int), int(run_s // 60)
     sent = np.bincount(minute * count + sender, minlength=minutes * count).reshape(minutes, count)

@@ -13,6 +13,7 @@ from fieldsum.engine.live.history import TooMuchHistoryError
 from fieldsum.errors import FieldsumError
 from fieldsum.query.grammar import LanguageError
 from fieldsum.query.model import QueryError
+from fieldsum.site.globe import UnknownCrsError
 from fieldsum.store import StoreUnavailableError
 
 MEDIA_TYPE = "application/problem+json"
@@ -70,7 +71,7 @@ def response_for(error: Exception) -> Response:
             return _problem(RequestError.status, str(error), pointer=error.pointer(), **place)
         case StoreUnavailableError():
             return _problem(BusyError.status, str(error), BusyError.headers)
-        case QueryError() | TooMuchHistoryError():
+        case QueryError() | TooMuchHistoryError() | UnknownCrsError():
             return _problem(RequestError.status, str(error))
         case RequestValidationError():
             return _problem(RequestError.status, _first_mistake(error))

@@ -11,8 +11,9 @@ from fieldsum.planner.plan import Plan
 from fieldsum.query.members import Members, members
 from fieldsum.query.model import Query
 from fieldsum.site import Site
+from fieldsum.units import DAY_S
 
-BACKLOG_S = 86_400
+BACKLOG_S = DAY_S
 """How long a base may be cut off and still have its backlog turned into revisions."""
 
 

@@ -8,7 +8,7 @@ from contextlib import contextmanager
 
 import structlog
 
-_log = structlog.get_logger()
+log = structlog.get_logger()
 
 
 @contextmanager
@@ -17,4 +17,4 @@ def contained(work: str, **where: object) -> Iterator[None]:
     try:
         yield
     except (ArithmeticError, LookupError, TypeError, ValueError):
-        _log.exception(f"{work} failed", **where)
+        log.exception(f"{work} failed", **where)

@@ -10,7 +10,7 @@ from collections import deque
 from math import inf
 from typing import Final
 
-from fieldsum.protocol.plan import HOUR_S
+from fieldsum.units import HOUR_S
 
 _WINDOW_S: Final = HOUR_S + 0.2
 """A little long, so that a fast crystal cannot shorten it."""

@@ -13,8 +13,9 @@ from math import floor
 from typing import Final
 
 from fieldsum.protocol.hardware import PREAMBLE_S, Listen
-from fieldsum.protocol.plan import CALLING_FREQUENCY, HOUR_S, Air, Part
+from fieldsum.protocol.plan import CALLING_FREQUENCY, Air, Part
 from fieldsum.protocol.recipe import draw
+from fieldsum.units import HOUR_S
 
 SPREAD: Final = 0.13
 """The share of a round over which calls are spread: the doors' share."""

@@ -10,6 +10,7 @@ from math import inf
 from typing import Final
 
 from fieldsum.protocol.plan import Air
+from fieldsum.units import HOUR_S
 
 GUARD_S: Final = 0.003
 """Either side of an expected frame, between two steady clocks."""
@@ -32,7 +33,7 @@ agrees within this long, the time is given up."""
 LONGEST_FREE_S: Final = WIDER_GUARD_S / (1e-6 * RESIDUAL_PPM)
 """Unset for so long, about 12 days, even a steady clock may have drifted out of every window."""
 SHORTEST_BASELINE_ROUNDS: Final = 0.8
-LONGEST_BASELINE_S: Final = 3 * 3600.0
+LONGEST_BASELINE_S: Final = 3 * HOUR_S
 
 
 class Clock:

@@ -17,8 +17,9 @@ from fieldsum.protocol.bits import MalformedFrameError
 from fieldsum.protocol.frames import Frame
 from fieldsum.protocol.hardware import Listen, Send, Step
 from fieldsum.protocol.keys import Keyring
-from fieldsum.protocol.plan import CALLING_FREQUENCY, HOUR_S, Part, Place, SensorKit
+from fieldsum.protocol.plan import CALLING_FREQUENCY, Part, Place, SensorKit
 from fieldsum.protocol.sums import MAX_AGE, decode_rolls
+from fieldsum.units import HOUR_S
 
 SWEEP_ROUNDS: Final = 1.02
 GLANCES: Final = 4

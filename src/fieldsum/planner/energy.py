@@ -9,6 +9,7 @@ from fieldsum.node.gathering import TRUNK
 from fieldsum.planner.arrays import Flags, Floats, Ints
 from fieldsum.protocol.plan import ASK_BYTES
 from fieldsum.site import Radio, Site
+from fieldsum.units import MC_PER_MAH, YEAR_S
 
 FRAME_OVERHEAD_BYTES = 13.0
 BYTES_A_SUM = 1.3
@@ -22,7 +23,6 @@ ROOT_ASKS, TRUNK_ASKS, LIGHT_ASKS = 1.0, 0.5, 0.78
 """Beside a plain link's: a root also misses acks, and overhearing spares the others some."""
 BRIDGED_SHARE = 0.25
 """A fork that has missed a child sends the two sides' sums apart, as often as this."""
-_SECONDS_A_YEAR = 365.25 * 86400
 
 N = TypeVar("N", float, Floats)
 
@@ -75,7 +75,7 @@ class Tariff:
         return spent
 
     def years(self, round_mc: N) -> N:
-        return self.battery_mah * 3600 / round_mc * self.round_s / _SECONDS_A_YEAR
+        return self.battery_mah * MC_PER_MAH / round_mc * self.round_s / YEAR_S
 
 
 def expected_frames(

@@ -9,6 +9,7 @@ import numpy as np
 
 from fieldsum.planner.shape import Shape
 from fieldsum.protocol.plan import MAX_CHILDREN, Air, Tree
+from fieldsum.units import HOUR_S
 
 PERIOD_S = 3.2
 """Between attempts: most of a fade, yet short enough for three attempts at most hops."""
@@ -62,7 +63,7 @@ def last_door(air: Air) -> int:
 
 def unasked_copies(air: Air, usual_chance: float) -> int:
     """More than one where asking again would use up the allowance (journal/asking-again.md)."""
-    for_long_rounds = math.ceil(LEAST_FRAMES_AN_HOUR * air.round_s / 3600)
+    for_long_rounds = math.ceil(LEAST_FRAMES_AN_HOUR * air.round_s / HOUR_S)
     return min(MAX_COPIES, max(for_long_rounds, 2 if usual_chance < POOR_CHANCE else 1))
 
 

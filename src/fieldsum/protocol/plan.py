@@ -15,7 +15,6 @@ from fieldsum.protocol.recipe import Recipe, Zone
 ASK_BYTES = 13
 TURNAROUND_S = 0.004
 TICK_MARGIN_S = 0.035
-HOUR_S: Final = 3600.0
 SENSOR_DUTY: Final = 0.01
 BASE_DUTY: Final = 0.10
 """The share of any hour for which the law lets a node send."""

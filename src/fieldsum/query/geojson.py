@@ -1,20 +1,19 @@
 """A GeoJSON area, in longitude and latitude, as rings in the site's metres."""
 
 import json
-from functools import cache
+from functools import partial
 from typing import Any
 
 import numpy as np
-import pyproj
 import shapely
 import shapely.geometry
 from shapely.errors import ShapelyError
 from shapely.geometry.base import BaseGeometry
 
 from fieldsum.query.model import QueryError, Ring
+from fieldsum.site.globe import UnknownCrsError, to_degrees, to_metres
 
 MAX_CORNERS = 5000
-_DEGREES = "EPSG:4326"
 
 
 def polygon_rings(text: str, crs: str) -> tuple[Ring, ...]:
@@ -45,18 +44,7 @@ def rings_geojson(rings: tuple[Ring, ...], crs: str) -> str:
     area: BaseGeometry = shapely.Polygon()
     for ring in rings:
         area = area.symmetric_difference(shapely.Polygon(ring).buffer(0))
-    to_degrees = _transformer(crs, _DEGREES).transform
-    return shapely.to_geojson(
-        shapely.transform(area, lambda metres: np.column_stack(to_degrees(*metres.T)).round(8))
-    )
-
-
-@cache
-def _transformer(source: str, target: str) -> pyproj.Transformer:
-    try:
-        return pyproj.Transformer.from_crs(source, target, always_xy=True)
-    except pyproj.exceptions.ProjError:
-        raise QueryError("the site's CRS is unknown; use INSIDE BOX") from None
+    return shapely.to_geojson(shapely.transform(area, partial(to_degrees, crs, places=8)))
 
 
 def _geometries(document: Any) -> list[Any]:
@@ -66,7 +54,10 @@ def _geometries(document: Any) -> list[Any]:
 
 
 def _in_metres(degrees: Any, crs: str) -> Ring:
-    metres = np.column_stack(_transformer(_DEGREES, crs).transform(*degrees.T)).round(2)
+    try:
+        metres = to_metres(crs, degrees, places=2)
+    except UnknownCrsError:
+        raise QueryError("the site's CRS is unknown; use INSIDE BOX") from None
     if not np.isfinite(metres).all():
         raise QueryError("it is far from the site; GeoJSON puts longitude before latitude")
     return tuple((x, y) for x, y in metres.tolist())

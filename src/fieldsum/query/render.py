@@ -5,9 +5,10 @@ from collections.abc import Iterator
 
 from fieldsum.query.geojson import rings_geojson
 from fieldsum.query.grammar import KEYWORDS
-from fieldsum.query.model import COUNTING, Query, QueryError
+from fieldsum.query.model import COUNTING, Query
 from fieldsum.query.words import spoken
 from fieldsum.site import Site
+from fieldsum.site.globe import UnknownCrsError
 
 
 def to_sql(query: Query, site: Site) -> str:
@@ -48,7 +49,7 @@ def _conditions(query: Query, site: Site) -> Iterator[str]:
     if query.polygon:
         try:
             yield f"INSIDE POLYGON('{rings_geojson(query.polygon, site.crs)}')"
-        except QueryError:
+        except UnknownCrsError:
             yield "INSIDE POLYGON('...')"  # the site has no known CRS to give it in degrees
     for operator, limit in zip((">=", "<"), query.elevation_m or (None, None), strict=True):
         if limit is not None:

@@ -11,12 +11,13 @@ from lark import Token
 from fieldsum.query.grammar import LanguageError, Phrase, place_of, suggest
 from fieldsum.query.members import basin_names
 from fieldsum.site import Channel, Site
+from fieldsum.units import DAY_S, HOUR_S, YEAR_S
 
 METRES = {"M": 1.0, "KM": 1000.0}
-_SECONDS = {"SECOND": 1, "MINUTE": 60, "HOUR": 3600, "DAY": 86_400, "WEEK": 604_800}
+_SECONDS = {"SECOND": 1, "MINUTE": 60, "HOUR": HOUR_S, "DAY": DAY_S, "WEEK": 7 * DAY_S}
 _SHORT_FOR = {"S": "SECOND", "SEC": "SECOND", "MIN": "MINUTE", "H": "HOUR", "D": "DAY"}
 _LARGEST = 1e12
-_CENTURY_S = 36_525 * 86_400
+_CENTURY_S = 100 * YEAR_S
 
 
 def parts(phrase: Phrase) -> list[Any]:

@@ -9,8 +9,9 @@ from numpy.typing import NDArray
 from fieldsum.sim.meter import Meter
 from fieldsum.sim.workload import FlashState
 from fieldsum.site import Site
+from fieldsum.units import HOUR_S
 
-STALE_S = 3600.0
+STALE_S = HOUR_S
 """How old a stale flash is."""
 FAILED: Final = -1
 

@@ -23,10 +23,11 @@ from fieldsum.sim.air import Medium
 from fieldsum.sim.board import Ground, ReadingsIn, SimulatedBoard
 from fieldsum.sim.chance import mix, uniform
 from fieldsum.sim.memory import by_position, use_huge_pages
-from fieldsum.sim.meter import MC_PER_MAH, Meter, RoundLog
+from fieldsum.sim.meter import Meter, RoundLog
 from fieldsum.sim.radio import NEVER, ROUNDING_S, Radio, Transmission
 from fieldsum.sim.workload import POWER_FAULTS, Fault, World
 from fieldsum.site import Site
+from fieldsum.units import HOUR_S, MC_PER_MAH
 
 # Kinds of event, in their order at one instant. A window may open just as a frame starts.
 ROUND: Final = 0
@@ -240,7 +241,7 @@ class Field:
 
     def _wander(self, radio: Radio, round_: int) -> None:
         # A uniform step of this reach has the stated deviation after an hour of rounds.
-        reach_ppm = self._world.wander_ppm * math.sqrt(3 * self.site.round_s / 3600)
+        reach_ppm = self._world.wander_ppm * math.sqrt(3 * self.site.round_s / HOUR_S)
         step_ppm = reach_ppm * (2 * uniform(self._world.seed, _WANDER, radio.number, round_) - 1)
         limit = self.site.radio.clock_ppm * 1e-6
         radio.set_rate(min(1 + limit, max(1 - limit, radio.rate + step_ppm * 1e-6)), self.now_s)

@@ -15,7 +15,6 @@ from numpy.typing import NDArray
 from fieldsum.site import Site
 
 FLASH_WRITE_MC = 0.1
-MC_PER_MAH = 3600.0
 WINDOW: Final = Struct("5d")
 """A `Listen`: its frequency, start, length, count and period."""
 

@@ -7,10 +7,9 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from fieldsum.sim.meter import MC_PER_MAH, RoundLog
+from fieldsum.sim.meter import RoundLog
 from fieldsum.site import Site
-
-HOURS_PER_YEAR = 8766
+from fieldsum.units import HOUR_S, MC_PER_MAH, YEAR_S
 
 
 class RadioRecord:
@@ -40,11 +39,11 @@ class RadioRecord:
         """How long each sensor would last at its mean current in this run."""
         with np.errstate(divide="ignore"):
             runs = self._site.battery_mah * MC_PER_MAH / self.spent_mc
-        return runs * self._run_s / 3600 / HOURS_PER_YEAR
+        return runs * self._run_s / YEAR_S
 
     @property
     def messages_per_hour(self) -> float:
-        return self.sensor_messages / self._site.sensor_count / (self._run_s / 3600)
+        return self.sensor_messages / self._site.sensor_count / (self._run_s / HOUR_S)
 
     def arrays(self) -> dict[str, NDArray[Any]]:
         time_s, sender, size = map(np.concatenate, zip(*self._sends, strict=True))

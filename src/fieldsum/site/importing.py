@@ -15,13 +15,13 @@ from shapely.errors import ShapelyError
 from shapely.geometry import shape
 
 from fieldsum.site.files import Table, read_json
+from fieldsum.site.globe import LON_LAT, to_metres
 from fieldsum.site.model import Site, SiteError, Survey
 from fieldsum.site.nodes import read_probes, read_roles
 from fieldsum.site.settings import read_settings
 from fieldsum.site.survey import SURVEY_COLUMNS, checked_survey
 
 DEFAULT_SETTINGS = Path(__file__).with_name("default-site.json")
-LON_LAT = "OGC:CRS84"
 ASSUMED_PRR, ASSUMED_FALL_OFF = 0.8, 1.25
 """Without a survey, links within range are taken to be this good, and dead by this many ranges."""
 
@@ -87,7 +87,7 @@ def _read_positions(table: Table, crs: str) -> tuple[str, NDArray[np.float64]]:
     if {"x_m", "y_m"} <= set(table.header):
         if not crs:
             raise SiteError(f"{table.path} gives x_m and y_m: name their system with --crs")
-        _in_metres(crs)
+        _check_in_metres(crs)
         return crs, np.column_stack([table.numbers("x_m"), table.numbers("y_m")])
     if not {"lon", "lat"} <= set(table.header):
         raise SiteError(f"{table.path}, line 1: needs the columns lon and lat, or x_m and y_m")
@@ -96,20 +96,19 @@ def _read_positions(table: Table, crs: str) -> tuple[str, NDArray[np.float64]]:
     table.require(np.abs(lat) <= 90, "lat", "is not between -90 and 90")
     utm_zone = int((np.median(lon) + 180) // 6) % 60 + 1
     crs = crs or f"EPSG:{(32600 if np.median(lat) >= 0 else 32700) + utm_zone}"
-    project = Transformer.from_crs(LON_LAT, _in_metres(crs), always_xy=True)
-    xy = np.column_stack(project.transform(lon.tolist(), lat.tolist()))
-    table.require(np.isfinite(xy).all(axis=1), "lon", f"lies outside {crs}")
-    return crs, xy.round(1)
+    _check_in_metres(crs)
+    xy = to_metres(crs, np.column_stack([lon, lat]), places=1)
+    table.require(np.isfinite(xy.sum(axis=1)), "lon", f"lies outside {crs}")
+    return crs, xy
 
 
-def _in_metres(name: str) -> CRS:
+def _check_in_metres(name: str) -> None:
     try:
         crs = CRS(name)
     except CRSError:
         raise SiteError(f"{name!r} is not a coordinate system; try one like EPSG:32631") from None
     if not crs.is_projected or crs.axis_info[0].unit_name != "metre":
         raise SiteError(f"{name} ({crs.name}) is not a projected system in metres")
-    return crs
 
 
 def _find_basins(

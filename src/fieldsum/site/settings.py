@@ -8,6 +8,7 @@ from typing import Any
 
 from fieldsum.site.files import read_json
 from fieldsum.site.model import Channel, Radio, Site, SiteError
+from fieldsum.units import HOUR_S
 
 _CHANNEL_KEYS = ("unit", "min", "max", "step", "sample_mC")
 _RADIO_KEYS = (
@@ -21,7 +22,6 @@ _RADIO_KEYS = (
     "clock_ppm",
 )
 # Far beyond any real site. Past these, a slip of the keyboard would overflow the plan's integers.
-_LONGEST_ROUND_S = 3600
 _LONGEST_FRAME_BYTES = _MOST_FREQUENCIES = _WORST_CLOCK_PPM = 65_535
 _MOST_STEPS = 2**32
 _SHORTEST_FRAME_BYTES = 32
@@ -77,10 +77,10 @@ def read_settings(path: Path) -> dict[str, Any]:
     if not channels.values:
         raise top.error("channels", "must name at least one channel")
     round_s = top.above("round_s")
-    if round_s > _LONGEST_ROUND_S:
+    if round_s > HOUR_S:
         raise top.error(
             "round_s",
-            f"must be at most {_LONGEST_ROUND_S}: in an hour without a round most sensors would be "
+            f"must be at most {HOUR_S:g}: in an hour without a round most sensors would be "
             "silent, and the rest over three times the median. A query can still ask less often",
         )
     try:

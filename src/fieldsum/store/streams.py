@@ -3,13 +3,14 @@
 from typing import Any
 
 from fieldsum.config import StoreConfig
+from fieldsum.units import DAY_S
 
 ROUNDS_A_SUBJECT = 144
 """A day, at ten minutes a round. A subject for each round would fill a member's memory."""
 
 PERMANENT_STREAMS = ("ledger", "answers")
 
-_DAY_NS = 86_400 * 10**9
+_DAY_NS = int(DAY_S) * 10**9
 _MAIL_DAYS = 2
 _PERMANENT = {"deny_delete": True, "deny_purge": True}
 _LATEST_ONLY = {"max_msgs_per_subject": 1}

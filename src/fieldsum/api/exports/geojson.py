@@ -2,12 +2,14 @@
 
 import json
 from collections.abc import Iterator, Sequence
+from functools import partial
 from typing import Any
 
 import shapely
 
-from fieldsum.api.exports.series import Series, iso, to_degrees
+from fieldsum.api.exports.series import Series, iso
 from fieldsum.site import Site
+from fieldsum.site.globe import to_degrees
 
 _HULL_TIGHTNESS = 0.3
 _MARGIN_M = 10.0
@@ -43,5 +45,5 @@ def _shapes(site: Site, series: Series) -> list[shapely.Geometry]:
 
 
 def geometry(site: Site, shape: shapely.Geometry) -> Any:
-    placed = shapely.transform(shape, lambda points_m: to_degrees(site.crs, points_m))
+    placed = shapely.transform(shape, partial(to_degrees, site.crs))
     return json.loads(shapely.to_geojson(shapely.orient_polygons(placed)))

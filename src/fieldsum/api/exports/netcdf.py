@@ -8,10 +8,11 @@ import numpy as np
 import pyproj
 import xarray as xr
 
-from fieldsum.api.exports.series import Series, to_degrees
+from fieldsum.api.exports.series import Series
 from fieldsum.api.problems import RequestError
 from fieldsum.query.model import COUNTING, Status
 from fieldsum.site import Site
+from fieldsum.site.globe import to_degrees
 
 _LONG_NAMES = {
     "value": "{} over the contributors",

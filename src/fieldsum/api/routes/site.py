@@ -9,12 +9,12 @@ from pydantic import BaseModel, Field
 
 from fieldsum.api.access import Reader
 from fieldsum.api.exports.geojson import geometry
-from fieldsum.api.exports.series import to_degrees
 from fieldsum.api.outlines import Outlines, heart_of, outlines_of, rings_of
 from fieldsum.api.schemas import AS_PAIR
 from fieldsum.api.service import Service
 from fieldsum.query.members import basin_names
 from fieldsum.query.model import Query
+from fieldsum.site.globe import to_degrees
 
 router = APIRouter(prefix="/v1", tags=["site"])
 

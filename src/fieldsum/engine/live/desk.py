@@ -14,7 +14,7 @@ from fieldsum.store import Store
 
 T = TypeVar("T")
 
-_log = structlog.get_logger()
+log = structlog.get_logger()
 
 
 class Desk:
@@ -44,4 +44,4 @@ class Desk:
             try:
                 self.catalog.put(query)
             except Exception as error:  # No one awaits this, and the rest must not go with it.
-                _log.error("query does not fit the site", query=query.name, why=repr(error))
+                log.error("query does not fit the site", query=query.name, why=repr(error))

@@ -23,7 +23,7 @@ _RETRY_S = 0.5
 _HANDOVER_ROLL_CALLS = 6
 """An area is kept for this long after its own worker is back, which has yet to load it."""
 
-_log = structlog.get_logger()
+log = structlog.get_logger()
 
 
 class Worker:
@@ -46,7 +46,7 @@ class Worker:
                     shares.append(share(self._areas, self._config.workers, alive, self._index))
                     mine = set().union(*shares)
                     if mine != running.keys():
-                        _log.info("running areas", worker=self._index, areas=sorted(mine))
+                        log.info("running areas", worker=self._index, areas=sorted(mine))
                     for area in running.keys() - mine:
                         running.pop(area).cancel()
                         self._runners.pop(area, None)
@@ -63,9 +63,9 @@ class Worker:
             try:
                 await runner.run()
             except* FieldsumError as trouble:
-                _log.warning("restarting an area", area=area, why=str(trouble.exceptions[0]))
+                log.warning("restarting an area", area=area, why=str(trouble.exceptions[0]))
             except* Exception:
-                _log.exception("restarting an area", area=area)
+                log.exception("restarting an area", area=area)
             await asyncio.sleep(_RETRY_S)
 
     async def _watch_queries(self) -> None:

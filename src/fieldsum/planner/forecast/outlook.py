@@ -22,6 +22,7 @@ from fieldsum.protocol.recipe import FIRST_ROUNDS, Recipe
 from fieldsum.query.members import Members, members, threshold_steps
 from fieldsum.query.model import COUNTING, Query
 from fieldsum.site import Site
+from fieldsum.units import HOUR_S
 
 SHARED_VARIANCE, NEIGHBOURHOOD = 0.1, 60
 """An unknown reading shares this much of its variance with up to this many others."""
@@ -62,7 +63,7 @@ def outlook(
         every = np.where(layout.zone != NO_PROBE, layout.samples_every, layout.samples_every.max(0))
         whole[:, shape.sensors] = parents, shape.depth, shape.size, every.min(axis=0)
         years = energy.Tariff.of(site).years(spending.round_mc(site, layout, size))
-        hourly = spending.messages(layout) * 3600 / site.round_s
+        hourly = spending.messages(layout) * HOUR_S / site.round_s
         real[:, shape.sensors] = layout.up, size, hourly, years
     return Outlook(whole[0], whole[1], whole[2], whole[3], real[0], real[1], real[2], real[3])
 

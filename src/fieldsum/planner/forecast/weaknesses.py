@@ -15,6 +15,7 @@ from fieldsum.planner.sums.recipes import FAIRNESS
 from fieldsum.planner.timing import HASTY, PERIOD_S
 from fieldsum.protocol.plan import SENSOR_DUTY
 from fieldsum.site import Site
+from fieldsum.units import HOUR_S
 
 LISTED = 3
 WEAK_UPLINK = 0.5
@@ -94,7 +95,7 @@ def _of_loads(site: Site, plan: Plan, outlook: Outlook) -> Iterator[Weakness]:
     if busy := _worst(messages, messages > FAIR_WITH_SLACK * np.median(messages)):
         problem = f"The fair share of messages will cut short the retries of {_sensors(len(busy))}"
         yield Weakness(problem, "add relays to shorten their links", busy)
-    duty = messages * (plan.air.frame_s + outlook.frame_bytes * plan.air.byte_s) / 3600
+    duty = messages * (plan.air.frame_s + outlook.frame_bytes * plan.air.byte_s) / HOUR_S
     if loud := _worst(duty, duty > SENSOR_DUTY):
         problem = f"The legal 1% of air time is too little for {_sensors(len(loud))}"
         yield Weakness(problem, "lengthen round_s, or add a base", loud)

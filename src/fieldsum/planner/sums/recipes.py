@@ -12,6 +12,7 @@ from fieldsum.query.members import Members, threshold_steps
 from fieldsum.query.model import COUNTING, Query
 from fieldsum.recovery.rows import locate
 from fieldsum.site import Channel, Site
+from fieldsum.units import HOUR_S
 
 DETAIL = 3
 """Enough for a quiet field; steering adds more in a storm. See journal/how-many-sums.md."""
@@ -82,4 +83,4 @@ def _centre(channel: Channel, demand: Demand) -> int:
 
 def allowance(copies: int, round_s: float) -> int:
     """Three times what every living sensor is sure to send in any hour."""
-    return FAIRNESS * copies * int(3600 / round_s)
+    return FAIRNESS * copies * int(HOUR_S / round_s)

@@ -2,10 +2,10 @@
 
 import json
 from datetime import UTC, datetime
+from functools import partial
 from pathlib import Path
 
 import numpy as np
-import pyproj
 import shapely
 
 from fieldsum.errors import FieldsumError
@@ -19,6 +19,7 @@ from fieldsum.sim.examples.troubles import make_faults
 from fieldsum.sim.examples.weather import Weather
 from fieldsum.sim.workload import Workload, World, save_workload
 from fieldsum.site import Radio, Site, Survey
+from fieldsum.site.globe import to_degrees
 
 _CRS = "EPSG:32631"
 _RADIO = Radio(
@@ -106,12 +107,10 @@ def _site(spec: Spec, land: Land, survey: Survey) -> Site:
 
 def _geojson(land: Land) -> str:
     """In longitude and latitude, with outer rings anticlockwise, as RFC 7946 asks."""
-    to_degrees = pyproj.Transformer.from_crs(_CRS, "EPSG:4326", always_xy=True).transform
     features = []
     for name, outline in land.outlines.items():
         in_degrees = shapely.transform(
-            shapely.orient_polygons(outline.simplify(2)),
-            lambda points: np.column_stack(to_degrees(*points.T)).round(6),
+            shapely.orient_polygons(outline.simplify(2)), partial(to_degrees, _CRS, places=6)
         )
         geometry = json.loads(shapely.to_geojson(in_degrees))
         features.append({"type": "Feature", "properties": {"name": name}, "geometry": geometry})

@@ -7,8 +7,8 @@ from numpy.typing import NDArray
 
 from fieldsum.sim.examples.noise import Floats, smooth_noise, smoothstep, stream
 from fieldsum.site import Channel, Site
+from fieldsum.units import HOUR_S
 
-HOUR_S = 3600.0
 SOIL, WATER, AIR = range(3)
 FORGOTTEN_AFTER_S = 240 * HOUR_S
 _SATURATED = 0.86

@@ -10,6 +10,7 @@ from fieldsum.sim.examples.spec import Spec, Trouble
 from fieldsum.sim.examples.storm import WATER, sensor_points
 from fieldsum.sim.workload import Fault
 from fieldsum.site import Site
+from fieldsum.units import DAY_S
 
 _DROWNED_SHARE = 0.2  # of the gauges
 
@@ -69,7 +70,7 @@ class _Mishaps:
         return round(self._rng.uniform(0.1, 0.75) * self._spec.run_s, 1)
 
     def _how_long(self) -> float:
-        return round(self._rng.uniform(0.03, 0.12) * min(self._spec.run_s, 86_400), 1)
+        return round(self._rng.uniform(0.03, 0.12) * min(self._spec.run_s, DAY_S), 1)
 
     def _some(self, share: float) -> list[int]:
         count = self._site.sensor_count

@@ -14,7 +14,6 @@ from fieldsum.sim.examples.spec import Climate
 from fieldsum.sim.examples.storm import (
     AIR,
     FORGOTTEN_AFTER_S,
-    HOUR_S,
     SOIL,
     WATER,
     RoundReadings,
@@ -24,8 +23,8 @@ from fieldsum.sim.examples.storm import (
     sensor_points,
 )
 from fieldsum.site import Site
+from fieldsum.units import DAY_S, HOUR_S
 
-DAY_S = 24 * HOUR_S
 _TIDE_S = 12.42 * HOUR_S
 _DRIFT_KNOT_S = 4 * HOUR_S
 _FAULT_SPELL_S = 6 * HOUR_S
