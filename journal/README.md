@@ -78,5 +78,5 @@ and are not in this repository. `fieldsum example` writes worlds of our own in t
 - [Racing the rivals](racing-the-rivals.md)
 - [A month](a-month.md)
 - [Chaos: the promises, checked from outside](chaos.md)
-- [An independent check of the network, the simulator and the answers](independent-check.md)
+- [An independent check of every promise](independent-check.md)
 - [As a newcomer](as-a-newcomer.md)

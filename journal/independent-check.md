@@ -1,9 +1,134 @@
-# An independent check of the network, the simulator and the answers
+# An independent check of every promise
 
-This check was made without having written any of the code, from the five promises and docs/.
-Faults of the live cluster's processes are in [chaos.md](chaos.md).
+The system has been checked twice, each time without having written any of its code, and starting
+from the five promises, the README and docs/. The second check made its own list, and then went where
+the first and [the fault test](chaos.md) had not. Its sites come from a generator that is not ours, so
+they are not in the repository. Their records were judged by a program that imports none of fieldsum.
 
-## The claims, and how each stands
+## What is claimed, and how it stands
+
+*Live* is a cluster of three members and 500 sensors in a heavy storm. Sensors die, restart and are
+jammed, and ten faults kill, pause or wipe bases, workers, API servers and members, some two at once.
+Every request, reply and webhook call was recorded, and held against the true readings.
+
+| claim | from | tried by | result |
+| --- | --- | --- | --- |
+| Bounds hold over the contributors | promise 1 | sites, draws, live | **broken on a log-normal channel** (B) |
+| The region's bound holds, `ok` or `degraded` | reading-an-answer | the same | **broken where many are long silent** (A) |
+| No reading is counted twice | promise 2 | every sum of every site, and of the live record | held |
+| Queries and answers survive, and never change | promise 3 | live; crashes and cuts of over a day | held |
+| A shortfall is marked within two rounds | promise 4 | sites, draws, live | held |
+| No sensor sends over three times the median | promise 5 | the same; 18 sites of mass restarts, with rounds of 60 to 3,600 s | held |
+| Totals, quantiles, extremes and `>=` are within their bounds | language | live, 2,356 bounds | held; the worst kind in 98.5% |
+| Basins, elevations and polygons with holes have the stated members | language | live | held |
+| `AT` and `BETWEEN` are within their bounds | language | live, 578 bounds | held |
+| A gauge's chance is honest, and one not named has under 1% | reading-an-answer | live, 14,827 chances | held; the middling ones are a little timid |
+| The field is within its 95% bound | console | live | held, in 99% |
+| A revision has more contributors, or a better status | engine | live, 222 revisions | held |
+| `FOR` and `EVERY` give just their rounds | language | live | held |
+| Alerts follow their rule, in order, at least once, signed | alerts | live, with the webhook down for two faults; limits were judged again from the feed | held |
+| No redirect is followed, and no secret is shown or logged | alerts | live | held |
+| An export holds published revisions | api | live, 304 CSV files | held |
+| `fieldsum watch` never gives up, skips or repeats | api | live | held |
+| Roles, an `id` every three seconds, and no 5xx but 503 | api | live; 64 hostile bodies on three routes | held |
+| Every saved query can be read and cancelled | api | odd names, channels and folders | broken (F); mended |
+| A backup runs live, and a restore keeps queries, answers and cursors | operations | live | held |
+| Answers are right after a restore | operations | a restore while the sensors run on | **broken** (D) |
+| `up` stops all its roles, even on `kill -9`, and resumes with no gap | operations | live | held |
+| `site check` forecasts what will be heard, and names bottlenecks | your-own-site | sites | false twice (E); the network was mended |
+| Only the simulator knows the truth, and nothing is free | simulator | review, and a recount | held |
+
+Not tried by either check: the console, the ends of the retention periods, systemd, HTTPS, and
+replacing a member. Cursors, repeated saves, stale reads and bad disks are the fault test's.
+
+## The second check's sites
+
+127 sites of 5 to 800 sensors, and 227 random draws that mix their traits.
+
+- **Shapes:** a chain, one or two ways into a base, 400 sensors in earshot of it, twelve bases, most out of reach.
+- **Links:** a wide grey zone, lopsided, half unsurveyed, surveyed but absent, fades of 50 ms, 60% loss.
+- **Radios:** rounds of 30 to 3,600 s, frames of 20 to 1,500 bytes and up to 2 s, 64 frequencies, 500 ppm.
+- **Channels:** 34 at once, on or off, log-normal, carried by one sensor or by none, dear to sample.
+- **Queries:** confidence 50 to 99.9%, coverage 0 and 100%, 40 thresholds, a new count in each of 215 rounds.
+- **Weather:** white noise, both rails, spikes, a shuffle, a cloudburst or a tide on dead ground, a dyke breach.
+- **Faults:** at time zero, for over a day, a deaf base, a crash in mid-move, and 40 of any kind at once.
+
+| commit | what | seed | runs | died | broke a bound | broke another promise |
+| --- | --- | --- | --- | --- | --- | --- |
+| 9e80b6e | sites | 1 | 109 | 2 | 4 | 0 |
+| 9e80b6e | sites | 2 | 109 | 2 | 3 | 0 |
+| 9e80b6e, 342700f | draws | 1 | 227 | 0 | 8 | 0 |
+| 8846620 | sites | 1 | 127 | 0; two are refused at the start | 4 | 0 |
+| 8846620 | the eight draws that had failed | 1 | 8 | 0 | 6 | 0 |
+
+The live check passed all 34 of its tests at 9e80b6e, whose figures are above, and again at 8846620.
+
+## The second check's findings
+
+**A. Sensors that are long silent are trusted too much.** Each case breaks the region's bound alone.
+
+| world | what was seen at 9e80b6e |
+| --- | --- |
+| a plain storm, the usual faults, 30% restart | one basin, with 68 of 82 heard, was out of bound in 12 of 45 `ok` answers, by a little |
+| 30% die in one patch, then a heavy storm | a mean level missed in all 16 rounds: its error grew to 0.23, and its bound to 0.13 |
+| a breach spreads, and kills most that it wets | 92.7% held; the map was `ok` while 10.5 wrong, with a bound of 2.9 |
+| a cloudburst on a dead patch | 70% held; a box 60% silent stayed `ok` for 25 rounds, 3.1 wrong with a bound of 0.8 |
+| a tide on a dead patch | degraded answers held in 54% |
+| a quarter of probes fail, and half are unheard | counts ran 6 to 13 high, as if every unheard probe worked |
+| only the dead are soaked | 80% held. Nothing heard gives a sign; this limit is in docs/why-the-bounds-hold.md |
+
+**Not mended at 8846620**, where only the first of these had gone.
+
+**B. A log-normal channel, such as a river's flow, breaks the contributors' bound too.** A box that
+cuts a zone with one huge reading held in 71% of rounds in one draw, and 67% in another. **Not mended at 8846620.**
+
+**C. One wrong time at a base silenced its area for good.** The modem's port took datagrams from
+anyone. One that named round 1,000 made the base close that round, after which the engine closed every
+round at its start, empty, even after restarts. Datagrams are now signed (7d71ca3), and such a closing
+is not believed (228d186). The check was repeated and passes, but now meets only the first defence.
+
+**D. After a restore, a count was out of its bound in 14 of 20 rounds.** The sensors held a recipe that
+the backup had never seen, the engine gave its version to a new one, and the old tallies were read as
+the new. A restore that also stops the simulated field hides this, as its sensors are reinstalled. **Not mended at 8846620.**
+
+**E. Some sites collapsed with no fault at all**, while `site check` forecast 97% heard. Useful answers:
+
+| site | 9e80b6e | 8846620 | cause |
+| --- | --- | --- | --- |
+| 800 sensors behind two relays | 0.12 | 0.79 | frames overflowed, and whole sections were dropped |
+| 400 behind one | 0.39 | 0.91 | the same |
+| 400 in earshot of their base | 0.73, and no counts | 0.98 | their slots were crowded together |
+| a base that lives but hears nothing | 0.21 | 0.73 | no refuge was ordered (this one is a fault) |
+
+**F. Smaller things, all mended.** The store never started in a folder with an accent in its name. A
+frame of under 32 bytes ended a run midway, and is now refused at the start. A first query with `/` in
+its name could be neither read nor cancelled, nor the field of such a channel read. One with no
+members stopped `up` without being named.
+
+**Still poor, though no promise is broken,** at 8846620:
+
+| site | useful | counts | why |
+| --- | --- | --- | --- |
+| three of five bases lost in turn | 0.34 | 0.11 | their areas were not heard again; each has only one refuge |
+| 42 counts, each over its own threshold | 0.39 | 0.28 | not traced |
+| a third of the links weak one way | 0.78 | 0.00 | about 75% are heard |
+| a few surveyed long links do not exist | 0.80 | 0.11 | repair takes hours |
+| 40 faults in four hours | 0.27 | 0.17 | not traced |
+
+With the usual faults, 64 frequencies or a 19 mA receiver bring the first battery to 0.6 years, against
+about 2.4 on the usual radio. These are projected from eight hours. On eight sites, most with perfect
+links, the busiest sensor sends exactly three times the median, so the fifth promise has no slack there.
+
+**The simulator** was read again, with the changes made for speed. On four sites, 79,403 receptions
+were recounted against 59,045 transmissions. None was unlisted, collided, unpaid, unlogged, two at
+once, or to or from a node that was off. The first check's three small favours remain. There is one more:
+a `restart` fault never spoils a base's disk, whatever its `flash` says.
+
+## The first check
+
+Its figures are those of the commits that it names.
+
+### The claims, and how each stood
 
 | claim | how it was tried | result |
 | --- | --- | --- |
@@ -11,13 +136,13 @@ Faults of the live cluster's processes are in [chaos.md](chaos.md).
 | 2. No reading is counted twice | every believed sum held against the true readings | never broken; one site had shifted sums (finding 2); fixed |
 | 3. Published answers survive and never change | engine crashes from round 0 to the last, cut backhauls, both bases out | never broken |
 | 4. Shortfalls are marked within two rounds | floods that kill the high readers, jumps, flat then wild weather, empty regions | never broken |
-| 5. No sensor sends over three times the median | restarts in loops, blackouts, false surveys, perfect links, odd rounds | broken four ways (findings 3 to 6); **one remains** |
+| 5. No sensor sends over three times the median | restarts in loops, blackouts, false surveys, perfect links, odd rounds | broken four ways (findings 3 to 6); the last was mended later |
 | Only the simulator knows the truth, and nothing is free | review, and a recount | holds, with the notes below |
 | A sensor fits in 32 KB | each kit's keys and tables, at an estimated packed size | 3 KB; 7 KB with 300 sensors in earshot. Working memory was not measured |
 | Replayed frames are dropped | an old notice played to a restarted sensor | false (finding 7); now recovers |
 | A stolen sensor speaks only for its neighbourhood | a leaf that forges another branch | false (finding 8); **the claim was withdrawn** |
 
-## The sites
+### The sites
 
 106 sites of 24 to 1,500 sensors and 36 to 96 rounds, and six of 6,000 sensors. They came from a
 generator that is not ours, so they are not in the repository, and were judged from their records by
@@ -40,7 +165,7 @@ a program that imports none of fieldsum.
 | 6c500bf | 4 | 106 | 0 | the same 3 |
 | ce10479 | 5 | 112, the six large ones included | 0 | the same 3 |
 
-## Findings
+### Findings
 
 1. **A fine map saved mid-run was within its bound in 67% of rounds.** Its cuts repeat every round,
    and were counted as fresh checks of the model. Fixed in recovery.
@@ -51,12 +176,9 @@ a program that imports none of fieldsum.
 4. **Every restart granted fresh frames.** Relays that restart every second round on perfect links
    reached 3.83.
 5. **The first fix for 4 kept a network from waking after a blackout.** See the next section.
-6. **Not fixed: the median is zero while over half of the living sensors are silent.** A sensor that
-   has lost the time sends nothing until it finds it. So promise 5 fails if 70% restart while they
-   are jammed, or if all restart and either a round lasts an hour or the site is as large as the
-   delta, where 30% or fewer were heard for six rounds. With rounds over an hour it fails with no
-   fault at all, which `find_weaknesses` now reports. A faster wake-up would cure the large site;
-   for the rest, the only cure seen is to send frames that no one needs.
+6. **The median was zero while over half of the living sensors were silent.** A sensor that had lost
+   the time sent nothing until it found it, and rounds over an hour did the same with no fault at all.
+   Lost sensors now [call for the time](calling-for-the-time.md), and such rounds are refused.
 7. **One recorded notice put a restarted sensor on a false time for good.** It now searches again
    unless a second frame agrees within 32 rounds. Sensors fooled together could still confirm each
    other; that was not tried.
@@ -70,7 +192,7 @@ a program that imports none of fieldsum.
     capping the unit by `max_error`, then by 16 steps as well: 0.21, 0.87 and 1.00 on a very wide
     range (0.3 years of battery dearer); 0.51, 0.85 and 0.85 with errors six times tighter.
 
-## What a restarted sensor may send
+### What a restarted sensor may send
 
 Six restart sites on two seeds. "Useful" is for a strip of 800 sensors that all restart at once.
 
@@ -88,7 +210,7 @@ The last row was chosen on these runs. On a fresh seed it kept the promise on al
 strip was only 0.53 useful. It is no proof: a sensor that spends all its frames and then restarts can
 still overshoot where links are perfect.
 
-## The simulator
+### The simulator
 
 No way was found for truth, a free message or free listening to reach a node or the engine. On two
 sites, one with a single frequency, all 70,221 receptions were recounted against all 49,483
@@ -101,7 +223,7 @@ Three things favour the system a little:
 - A query is saved with its `until_round`, so the engine can end a lease without a message.
 - A base has true time as soon as its power returns.
 
-## Poor, though no promise is broken
+### Poor, though no promise is broken
 
 Seed 3, at e5f0d55. Counts suffer first, as they ask for 90% coverage.
 
