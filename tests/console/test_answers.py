@@ -129,6 +129,27 @@ def test_answers_published_while_the_server_was_down_all_arrive(page, served):
     expect(page.locator("#connection")).to_contain_text("Live")
 
 
+def test_a_page_whose_cursor_a_restore_has_undone_starts_afresh(page, served):
+    refusal = {"status": 409, "json": {"detail": "the store was restored from a backup"}}
+    page.route("**/v1/events?*", lambda route: route.fulfill(**refusal), times=1)
+    loads = []
+    page.on("request", lambda asked: asked.is_navigation_request() and loads.append(asked.url))
+    sign_in(page, served)
+    assert len(loads) == 2
+
+
+def test_the_examples_quote_a_channel_whose_name_needs_it(page, served):
+    sign_in(page, served)
+    examples = page.evaluate(
+        """async () => {
+            const { state } = await import("./state.js");
+            state.flood = { channel: "m3/s", threshold: 2 };
+            return Object.fromEntries((await import("./views/examples.js")).examples());
+        }"""
+    )
+    assert examples["How many flooded"].endswith('WHERE "m3/s" > 2')
+
+
 def test_a_mistake_is_underlined_where_it_is(page, served):
     sign_in(page, served)
     page.keyboard.press("a")

@@ -54,7 +54,7 @@ def test_the_field_and_its_uncertainty_are_mapped_and_a_sensor_can_be_read_out(c
     assert (estimate != uncertainty)[painted].mean() > 0.8
 
     console.keyboard.press("m")
-    expect(console.locator("#probe")).to_contain_text(re.compile(r"Moisture [\d.]+ ± [\d.]+ %"))
+    expect(console.locator("#inspector")).to_contain_text(re.compile(r"Moisture [\d.]+ ± [\d.]+ %"))
     console.locator("#map-tools").get_by_text("Level", exact=True).click()
     console.locator("#map-tools").get_by_text("Change").click()
     expect(console.locator("#legend")).to_contain_text(re.compile("Change in .*, m"))
@@ -94,6 +94,6 @@ def test_the_demo_buttons_make_trouble_that_the_network_view_shows(console):
     console.get_by_role("button", name="Kill sensors").click()
     expect(health).to_contain_text(re.compile("Silent sensors: [1-9]"))
     health.locator("[data-key^=silent]").first.click()
-    expect(console.locator("#probe")).to_contain_text(re.compile("Last heard|Never heard"))
+    expect(console.locator("#inspector")).to_contain_text(re.compile("Last heard|Never heard"))
     console.get_by_role("button", name="Take a base down").click()
     expect(health.locator(".badge")).to_have_text(["up", "down"])

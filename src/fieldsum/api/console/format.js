@@ -37,6 +37,10 @@ export function plusMinus(value, bound, places) {
   return [number(shown, places), `± ${roundedUp(bound + Math.abs(shown - value), places)}`];
 }
 
+/** A figure of a query's, as one piece of text: "24.97 ± 0.50". */
+export const withBound = (query, { value, bound }) =>
+  plusMinus(value, bound, placesFor(query)).join(" ");
+
 export const secondsOf = (round) =>
   Date.parse(state.site.start) / 1000 + round * state.site.round_s;
 

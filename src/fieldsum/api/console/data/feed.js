@@ -19,6 +19,8 @@ export async function follow(cursor, onAnswer) {
       }
     } catch (problem) {
       if (problem.status === 401) return signOut();
+      // The store was restored from a backup, and no longer holds all that the page has shown.
+      if (problem.status === 409) return location.reload();
     }
     set({ connection: "lost" });
     await pause(RETRY_MS * (1 + Math.random()));

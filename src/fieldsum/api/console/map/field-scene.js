@@ -24,7 +24,7 @@ export function fieldScene() {
   const sensors = state.nodes.carries[now.channel];
   const layer = chooseLayer(now, state.fields.before);
   const surface = surfaceOf(now.channel);
-  // A prediction fades into the hatching beneath it. Its uncertainty must not, since that is where it is greatest.
+  // A prediction fades into the hatching beneath it. Its uncertainty, greatest there, must not.
   const fades = state.fieldLayer !== "uncertainty";
   surface.paint(layer.values, layer.colours, new Set(fades ? now.contributors : sensors));
   const [heard, unheard] = splitMembers();
@@ -205,9 +205,8 @@ function squaresOf({ cells }) {
 
 function describe(sensor, { channel, unit, value, bound, contributors }) {
   if (value[sensor] == null) return [`No estimate of ${channel}`];
-  const figure = plusMinus(value[sensor], bound[sensor], placesOf(channelNamed(channel).step)).join(
-    " ",
-  );
+  const places = placesOf(channelNamed(channel).step);
+  const figure = plusMinus(value[sensor], bound[sensor], places).join(" ");
   return [
     `${capital(channel)} ${figure} ${unit}`,
     contributors.includes(sensor) ? "Heard in this round" : "Not heard: this is a prediction",

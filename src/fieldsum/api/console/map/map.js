@@ -9,7 +9,7 @@ import { fieldScene } from "./field-scene.js";
 import { showLegend } from "./legend.js";
 import { networkScene } from "./network-scene.js";
 
-import { Probe } from "./probe.js";
+import { Inspector } from "./inspector.js";
 import { Sheet } from "./sheet.js";
 import { startTools } from "./tools.js";
 
@@ -22,7 +22,7 @@ const PADDING_PX = [14, 14];
 const ZOOMS = { minZoom: -16, maxZoom: 2 };
 const CLOSE_UP_STEPS = 2;
 
-let map, probe, scene, wholeSiteZoom;
+let map, inspector, scene, wholeSiteZoom;
 
 const toLatLng = ([x, y]) => L.latLng(y, x);
 
@@ -37,7 +37,7 @@ export function startMap() {
   });
   L.control.scale({ imperial: false, position: "bottomright" }).addTo(map);
   const sheet = new Sheet(map, (pen) => scene?.draw(pen));
-  probe = new Probe(map);
+  inspector = new Inspector(map);
 
   let untouched = true;
   const resize = () => {
@@ -55,7 +55,7 @@ export function startMap() {
     showLegend(scene);
     byId("map-note").hidden = !scene.note;
     fill(byId("map-note"), scene.note);
-    probe.use(scene);
+    inspector.use(scene);
     sheet.draw();
   });
 }
@@ -70,5 +70,5 @@ export function lookAt(node) {
   map.setView(toLatLng(placeOf(node)), Math.max(map.getZoom(), wholeSiteZoom + CLOSE_UP_STEPS), {
     animate: false,
   });
-  probe.point(node);
+  inspector.point(node);
 }

@@ -11,8 +11,12 @@ import {
   placesFor,
   plural,
   plusMinus,
+  question,
+  roundedDown,
+  roundedUp,
+  when,
+  withBound,
 } from "../format.js";
-import { question, roundedDown, roundedUp, when } from "../format.js";
 import { state, watch } from "../state.js";
 
 const GAUGES_LISTED = 12;
@@ -89,7 +93,7 @@ function hearing(query, answer) {
   const heard = `${number(answer.contributors)} of ${plural(answer.members, "sensor")} were heard`;
   if (query.cells || answer.value == null || answer.contributors === answer.members)
     return `${heard}.`;
-  return `${heard}; over those alone it is ${plusMinus(answer.value, answer.bound, placesFor(query)).join(" ")}.`;
+  return `${heard}; over those alone it is ${withBound(query, answer)}.`;
 }
 
 function gaugeList(gauges) {
@@ -117,11 +121,7 @@ function revisionList(query, revisions) {
       {},
       el(`span.glyph.${answer.status}`, { role: "img", "aria-label": answer.status }),
       el("span", {}, `Revision ${answer.revision}, at ${clock(new Date(answer.published_at))}`),
-      el(
-        "span",
-        {},
-        figure ? plusMinus(figure.value, figure.bound, placesFor(query)).join(" ") : answer.status,
-      ),
+      el("span", {}, figure ? withBound(query, figure) : answer.status),
       el("span", {}, `${number(answer.contributors)} heard`),
     );
   };

@@ -2,14 +2,14 @@
 
 import { figureOf } from "../data/answers.js";
 import { badge, el, table } from "../dom.js";
-import { number, placesFor, plusMinus, when } from "../format.js";
+import { number, when, withBound } from "../format.js";
 
 export function answerTable(query, answers) {
   const row = (answer) => {
     const figure = figureOf(answer);
     return [
       when(answer.round),
-      figure ? plusMinus(figure.value, figure.bound, placesFor(query)).join(" ") : "none",
+      figure ? withBound(query, figure) : "none",
       `${number(answer.contributors)} of ${number(answer.members)}`,
       answer.revision,
       el("span", {}, badge(answer.status), " ", answer.reason),

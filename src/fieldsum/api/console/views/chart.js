@@ -4,7 +4,7 @@
 import { ACCENT, DEGRADED, GRID, hatching, INK, MUTED, REFUSED } from "../colours.js";
 import { figureOf } from "../data/answers.js";
 import { el } from "../dom.js";
-import { clock, day, isCount, placesFor, plusMinus, secondsOf, when } from "../format.js";
+import { clock, day, isCount, secondsOf, when, withBound } from "../format.js";
 
 const FEWEST_ROUNDS = 12;
 const AXIS = {
@@ -143,8 +143,7 @@ export class Chart {
     this.#tip.hidden = !answer;
     if (!answer) return;
     const figure = figureOf(answer);
-    const numbers =
-      figure && plusMinus(figure.value, figure.bound, placesFor(this.#shown.query)).join(" ");
+    const numbers = figure && withBound(this.#shown.query, figure);
     const revised = answer.revision > 1 && `revision ${answer.revision}`;
     this.#tip.textContent = [when(answer.round), numbers, answer.status, revised]
       .filter(Boolean)

@@ -8,8 +8,8 @@ const PAST_ROUNDS = 6;
 /** Pairs of a label and its SQL. */
 export function examples() {
   const { channels, basins } = state.site;
-  const soil = channels[0].name;
-  const { channel, threshold } = state.flood ?? midway(channels.at(-1).name);
+  const { channel: flooding, threshold } = state.flood ?? midway(channels.at(-1).name);
+  const [soil, channel] = [channels[0].name, flooding].map(inSql);
   const basin = `basin = '${(state.query?.basin ?? basins[0]).replaceAll("'", "''")}'`;
   const end = shownRound() ?? 0;
   const [from, to] = [Math.max(0, end - PAST_ROUNDS), end].map((round) =>
@@ -31,6 +31,9 @@ export function examples() {
     ],
   ];
 }
+
+/** A name such as m3/s must be quoted. */
+const inSql = (name) => (/^[a-z_]\w*$/i.test(name) ? name : `"${name}"`);
 
 function midway(name) {
   const { min, max, step } = channelNamed(name);

@@ -53,7 +53,7 @@ function showList() {
     state.queries.filter((query) => statusOf(query) === status).length,
   ]);
   fill(
-    byId("tally"),
+    byId("status-counts"),
     counted.map(([status, count]) =>
       badge(count ? status : "waiting", `${number(count)} ${status}`),
     ),

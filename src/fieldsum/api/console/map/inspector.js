@@ -8,7 +8,7 @@ import { Sheet } from "./sheet.js";
 
 const REACH_PX = 30;
 
-export class Probe {
+export class Inspector {
   #scene = null;
   #node = null;
 
@@ -35,12 +35,12 @@ export class Probe {
   point(node) {
     this.#node = node;
     this.#sheet.draw();
-    byId("probe").hidden = node == null;
+    byId("inspector").hidden = node == null;
     if (node == null) return;
     const { basin, elevation_m: elevation } = state.nodes;
     const isSensor = node < state.site.sensor_count;
     fill(
-      byId("probe"),
+      byId("inspector"),
       el("b", {}, `${isSensor ? "Sensor" : "Base"} ${node}`),
       isSensor && el("p.aside", {}, `Basin ${basin[node]} · ${number(elevation[node], 1)} m up`),
       isSensor &&
