@@ -21,7 +21,7 @@ from fieldsum.sim.field import Field
 from fieldsum.sim.meter import RoundLog
 from fieldsum.sim.workload import Workload, load_workload
 from fieldsum.station.core import Station
-from fieldsum.units import MC_PER_MAH, YEAR_S
+from fieldsum.units import HOUR_S, MC_PER_MAH, YEAR_S
 
 SECRET = b"benchmark"
 KINDS = ("sums", "again", "ask", "notice", "knock")
@@ -30,7 +30,7 @@ KINDS = ("sums", "again", "ask", "notice", "knock")
 class Network:
     def __init__(self, workload: Workload) -> None:
         self.site = site = workload.site
-        self.plan = make_plan(site, [q for q in workload.queries if q.from_round == 0])
+        self.plan = make_plan(site, workload.queries)
         self.orders = {base: Orders(base) for base in site.bases}
         self.stations: dict[int, Station] = {}
         self.closed = dict.fromkeys(site.bases, -1)
@@ -88,7 +88,7 @@ class Network:
 def report(network: Network) -> None:
     site, logs, radio = network.site, network.logs, network.site.radio
     sensors, rounds = site.sensor_count, len(logs)
-    hours = rounds * site.round_s / 3600
+    hours = rounds * site.round_s / HOUR_S
     heard = np.array([network.on_time[r] for r in range(rounds)]) / sensors
     print("heard in time, % by round:", " ".join(f"{100 * share:.0f}" for share in heard))
     print(f"heard: {heard.mean():.2%} in time, {network.late.total() / sensors / rounds:.2%} late")

@@ -59,9 +59,8 @@ def prepare(args: argparse.Namespace) -> None:
     leave_out = shutil.ignore_patterns("survey.csv", "links.csv")
     shutil.copytree(args.workload, kit / "workload", ignore=leave_out)
     _cut_links(workload.world, owner, kit / "links.zip")
-    first = [query for query in workload.queries if query.from_round == 0]
     (kit / "plan").write_bytes(
-        args.plan.read_bytes() if args.plan else encode_plan(make_plan(site, first))
+        args.plan.read_bytes() if args.plan else encode_plan(make_plan(site, workload.queries))
     )
     config = Config(
         site=Path("workload/site"),

@@ -7,12 +7,12 @@ and by models that start some rounds before the round asked about.
 """
 
 import argparse
-from pathlib import Path
 
 import numpy as np
 from threadpoolctl import threadpool_limits
 
 from benchmarks.national.check import bounds_held
+from benchmarks.workloads import named_workload
 from fieldsum.engine.answers.merge import merge
 from fieldsum.engine.area.ledger import Ledger
 from fieldsum.engine.area.model import AreaModel
@@ -20,10 +20,7 @@ from fieldsum.engine.live.archive import MODEL_ROUNDS
 from fieldsum.planner.install import make_plan
 from fieldsum.query.members import members
 from fieldsum.query.model import Query
-from fieldsum.sim.examples.build import make_workload
-from fieldsum.sim.examples.catalogue import example
 from fieldsum.sim.network import Network
-from fieldsum.sim.workload import load_workload
 
 ASKED_ROUNDS = (40, 55, 70, 85)
 DESIGNS = {
@@ -41,9 +38,9 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("workload", nargs="?", default="storm")
     name = parser.parse_args().workload
-    workload = load_workload(name) if Path(name).is_dir() else make_workload(example(name))
+    workload = named_workload(name)
     site, readings, channel = workload.site, workload.world.readings, workload.site.channels[0].name
-    plan = make_plan(site, [query for query in workload.queries if query.from_round == 0])
+    plan = make_plan(site, workload.queries)
     network = Network(site, workload.world, plan)
     network.run_until((max(ASKED_ROUNDS) + 1) * site.round_s)
     sums = {}

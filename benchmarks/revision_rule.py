@@ -9,17 +9,14 @@ issues the same orders.
 import argparse
 import math
 import time
-from pathlib import Path
 from unittest.mock import Mock, patch
 
 from threadpoolctl import threadpool_limits
 
+from benchmarks.workloads import named_workload
 from fieldsum.engine.area import attendance, rounds
 from fieldsum.engine.local import LocalEngine
-from fieldsum.sim.examples.build import make_workload
-from fieldsum.sim.examples.catalogue import example
 from fieldsum.sim.replay import Replay
-from fieldsum.sim.workload import load_workload
 
 RULES = {"never": math.inf, "any": 1e-9, "1%": 0.01, "2%": 0.02, "5%": 0.05, "20%": 0.2}
 
@@ -28,7 +25,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("workload", nargs="?", default="faults")
     name = parser.parse_args().workload
-    workload = load_workload(name) if Path(name).is_dir() else make_workload(example(name))
+    workload = named_workload(name)
     replay, decisions, steer = Replay(workload), {}, rounds.steer
     engine, calls = replay.engine, Mock(wraps=replay.engine)
     type(calls).wake_s = property(lambda _: engine.wake_s)

@@ -68,7 +68,7 @@ ROUTERS = {
 
 
 def race(workload, router, rounds):
-    site, queries = workload.site, [q for q in workload.queries if q.from_round == 0]
+    site, queries = workload.site, workload.queries
     plan = make_plan(site, queries, router)
     network, expected = Network(site, workload.world, plan), outlook(site, plan, queries)
     network.run_until(rounds * site.round_s + 1)

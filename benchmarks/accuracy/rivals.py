@@ -170,9 +170,8 @@ class Stale(Product):
             motion, stir = learnt(*arguments)
             if not frozen:
                 self._quiet[len(stir.change)] = [np.full(len(v), v.mean()) for v in stir[1:]]
-            return motion, type(stir)(
-                stir.change, *self._quiet[len(stir.change)]
-            ) if frozen else stir
+                return motion, stir
+            return motion, type(stir)(stir.change, *self._quiet[len(stir.change)])
 
         def unchecked(*arguments):
             verdict = check(*arguments)

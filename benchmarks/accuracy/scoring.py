@@ -1,6 +1,5 @@
 """Running a decoder over gathered sums, and holding what it says against the truth."""
 
-import time
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from typing import Protocol
@@ -54,7 +53,6 @@ class Scores:
     """A row for each answer that was not refused."""
     fields: pd.DataFrame
     """A row for each round and channel."""
-    seconds_a_round: float
     warmup_rounds: int
 
     def settled(self, table: pd.DataFrame) -> pd.DataFrame:
@@ -64,14 +62,12 @@ class Scores:
 def score(
     workload: Workload, rounds: Iterable[Round], decoder: Decoder, queries: Sequence[Query]
 ) -> Scores:
-    site, answers, fields, seconds = workload.site, [], [], 0.0
+    site, answers, fields = workload.site, [], []
     regions = [members(site, query) for query in queries]
     for round_, equations in enumerate(rounds):
         due = [(q, region) for q, region in zip(queries, regions, strict=True) if q.is_due(round_)]
-        started = time.process_time()
         decoder.advance(round_, equations)
         given = [decoder.answer(query, region) for query, region in due]
-        seconds += time.process_time() - started
         readings = {}
         for channel in site.channels:
             steps = (workload.world.readings[channel.name][round_] - channel.min) / channel.step
@@ -88,13 +84,7 @@ def score(
         for (query, region), answer in zip(due, given, strict=True):
             if answer.status != "refused":
                 answers.append(_grade(site, query, region, answer, readings[query.channel]))
-    rounds_run = workload.world.rounds
-    return Scores(
-        pd.DataFrame(answers),
-        pd.DataFrame(fields),
-        seconds / rounds_run,
-        workload.world.warmup_rounds,
-    )
+    return Scores(pd.DataFrame(answers), pd.DataFrame(fields), workload.world.warmup_rounds)
 
 
 def _grade(site: Site, query: Query, region: Members, answer: Answer, readings: np.ndarray) -> dict:

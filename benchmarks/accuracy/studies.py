@@ -37,7 +37,7 @@ class Trial:
 
     def run(self) -> Scores:
         workload = make_workload(example(self.world, seed=self.seed))
-        plan = make_plan(workload.site, [q for q in workload.queries if q.from_round == 0])
+        plan = make_plan(workload.site, workload.queries)
         queries = [*workload.queries, *unplanned(workload)]
         if self.aggregates is not None:
             first = workload.site.channels[0].name

@@ -12,6 +12,7 @@ from pathlib import Path
 
 import numpy as np
 
+from benchmarks.workloads import named_workload
 from fieldsum.node.sensor import Sensor
 from fieldsum.planner.codec import encode_plan
 from fieldsum.planner.install import make_plan
@@ -20,10 +21,8 @@ from fieldsum.protocol.backhaul import Delivery
 from fieldsum.protocol.hardware import Step
 from fieldsum.protocol.modem import Call, Kind
 from fieldsum.query.model import Query
-from fieldsum.sim.examples.build import make_workload
-from fieldsum.sim.examples.catalogue import example
 from fieldsum.sim.field import Field
-from fieldsum.sim.workload import Workload, load_workload
+from fieldsum.sim.workload import Workload
 from fieldsum.site import Survey, save_site
 from fieldsum.station.core import Station
 
@@ -85,9 +84,9 @@ class _TapedStation:
 def record(name: str, rounds: int, folder: Path, cores: int) -> None:
     """`name` is a workload's folder, or an example's."""
     global _shared
-    workload = load_workload(name) if Path(name).is_dir() else make_workload(example(name))
+    workload = named_workload(name)
     site, world = workload.site, replace(workload.world, rounds=rounds, faults=())
-    plan = make_plan(site, [query for query in workload.queries if query.from_round == 0])
+    plan = make_plan(site, workload.queries)
     _shared = Workload(site, workload.queries, world), plan
     with multiprocessing.get_context("fork").Pool(cores, maxtasksperchild=1) as pool:
         tapes = dict(zip(site.bases, pool.map(_tape, site.bases, chunksize=1), strict=True))

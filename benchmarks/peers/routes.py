@@ -53,8 +53,9 @@ def ideal_site(workload: Workload) -> Site:
 
 
 def balanced_trees(site: Site, workload: Workload) -> Routes:
-    standing = [query for query in workload.queries if query.from_round == 0]
-    plan = make_plan(site, standing, lambda land: route(replace(land, easy_hops=SHALLOW_HOPS)))
+    plan = make_plan(
+        site, workload.queries, lambda land: route(replace(land, easy_hops=SHALLOW_HOPS))
+    )
     homes = (plan.parents(plan.home(base)) for base in site.bases)
     return Routes({sensor: (parent,) for home in homes for sensor, parent in home.items()})
 

@@ -21,7 +21,7 @@ AFTER_CLOSING = 0.865
 class Rig:
     def __init__(self, workload: Workload) -> None:
         self.site, self.world, self.queries = workload.site, workload.world, list(workload.queries)
-        self.plan = make_plan(self.site, [q for q in self.queries if q.from_round == 0])
+        self.plan = make_plan(self.site, self.queries)
         self.network = Network(self.site, self.world, self.plan)
         self.orders = {area: Orders(area) for area in self.site.bases}
         self.deliveries: list[Delivery] = []

@@ -119,7 +119,7 @@ def _report(site: "Site", names: Sequence[str], queries_path: Path | None) -> No
     from fieldsum.planner.install import make_plan
 
     queries = _standing(site, queries_path)
-    plan = make_plan(site, [query for query in queries if query.from_round == 0])
+    plan = make_plan(site, queries)
     expected = outlook(site, plan, queries)
     _show_network(site, plan, expected, names)
     _show_accuracy(site, plan, queries)

@@ -37,8 +37,7 @@ async def install_site(config: Config, queries: list[Query]) -> None:
         await store.create_streams(config)
         if await store.has_plan():
             return
-        first = [query for query in queries if query.from_round == 0]
-        plan = await asyncio.to_thread(make_plan, load_site(config.site), first)
+        plan = await asyncio.to_thread(make_plan, load_site(config.site), queries)
         await install_planned(store, plan, queries)
 
 

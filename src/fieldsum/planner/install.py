@@ -46,8 +46,8 @@ Router = Callable[[Terrain], Ints]
 
 
 def make_plan(site: Site, queries: Sequence[Query], router: Router = route) -> Plan:
-    """The same site and queries always give the same plan."""
-    return _Installer(site, queries).plan(router)
+    """The same site and queries always give the same plan. One that starts later has no say."""
+    return _Installer(site, [query for query in queries if query.from_round == 0]).plan(router)
 
 
 class _Installer:

@@ -26,7 +26,7 @@ class Replay:
     def __init__(self, workload: Workload, plan: Plan | None = None, cores: int = 1) -> None:
         site, world = self._site, self._world = workload.site, workload.world
         self._queries = workload.queries
-        self.plan = plan or make_plan(site, [q for q in self._queries if q.from_round == 0])
+        self.plan = plan or make_plan(site, self._queries)
         self.network = (
             SplitNetwork(site, world, self.plan, cores)
             if cores > 1
