@@ -29,8 +29,12 @@ Those few bytes, about 6% of a root's charge, bought more than we expected:
 - The engine keeps no topology. It checks that a section holds exactly the sums that its members
   would have made, which does the checksum's work.
 
-Recipes are leases. A version number is not reused until its lease is over, so branch, version and
-round name one recipe however the numbers wrap, and extra detail is taken back with no message.
+Recipes are leases, so extra detail is taken back with no message. A lease is numbered by its first
+round, and is over before that number comes again, so branch, version and round name one recipe.
+We first gave out the lowest free number. An independent check then restored the store from a backup
+that had not seen a lease: the number was given again, and a count was wrong in 14 rounds of 20. The
+cure costs about five bits a frame while a lease runs. It still assumes that the engines before and
+after a restore do not both give an order in one and the same round.
 
 ## Shorter sums
 

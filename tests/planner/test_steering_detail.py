@@ -6,9 +6,10 @@ import numpy as np
 import pytest
 
 from fieldsum.planner.install import make_plan
-from fieldsum.planner.steering import STORM_DETAIL, STORM_ROUNDS, Situation, steer
+from fieldsum.planner.steering import LEASE_ROUNDS, STORM_DETAIL, STORM_ROUNDS, Situation, steer
 from fieldsum.protocol.backhaul import Orders
 from fieldsum.protocol.recipe import FIRST_ROUNDS
+from fieldsum.protocol.sums import MAX_AGE
 from tests.planner.sites import generated
 
 
@@ -55,3 +56,12 @@ def test_the_first_rounds_need_no_order(area):
 def test_no_order_is_given_that_the_radio_could_not_carry(area):
     area.plan = replace(area.plan, air=replace(area.plan.air, max_frame_bytes=32))
     assert not area.close(100_000, blurred=True)
+
+
+def test_an_engine_that_has_forgotten_a_lease_replaces_it_under_another_number(area):
+    area.close(40, blurred=True)
+    (forgotten,) = area.orders.recipes
+    for round_ in range(41, forgotten.from_round + LEASE_ROUNDS + MAX_AGE):
+        situation = Situation(round_, round_, [], set(), {}, strange={area.branch.number})
+        (fresh,) = steer(area.site, area.plan, Orders(area.orders.area), situation).recipes
+        assert fresh.version != forgotten.version

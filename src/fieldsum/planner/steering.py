@@ -27,7 +27,8 @@ SILENT_ROUNDS = 7
 """About what a move and its return cost in coverage, so a shorter outage is better sat out."""
 STAY_ROUNDS = 12
 """A recall that overtook the move would leave the sensors split between two trees."""
-LEASE_ROUNDS = 288
+LEASE_ROUNDS = 240
+"""With `MAX_AGE`, it must be under `VERSIONS`."""
 RENEW_ROUNDS = 8
 """A lease is renewed this long before its end, to give the notices time."""
 SETTLE_ROUNDS = 3
@@ -59,6 +60,8 @@ class Situation:
     """The branches whose frames have no room for more sums."""
     wanting: Collection[str] = ()
     """The channels of which too few readings have lately been getting through."""
+    strange: Collection[int] = ()
+    """The branches that follow a recipe of which the engine has no record, as after a restore."""
 
 
 def steer(site: Site, plan: Plan, orders: Orders, situation: Situation) -> Orders:
@@ -89,14 +92,16 @@ def _next_lease(
         return None
     wanted, until_round = needs.recipe(branch, current, plan.air.max_frame_bytes)
     lapsing = current.until_round <= now + RENEW_ROUNDS
-    if lapsing and (_same(wanted, branch.recipe) or until_round <= current.until_round):
+    if lapsing:
+        is_served = _same(wanted, branch.recipe) or until_round <= current.until_round
+    else:
+        is_served = _same(wanted, current)
+    is_spreading = current.version and now < current.from_round + RENEW_ROUNDS
+    if is_served and (is_spreading or not needs.is_strange(branch)):
         return None
-    if not lapsing and _same(wanted, current):
-        return None
-    free = set(range(1, VERSIONS)) - {lease.version for lease in leases}
-    if not free:
-        return None
-    lease = replace(wanted, version=min(free), from_round=now + 1, until_round=until_round)
+    # Numbered by the round, since a store restored from a backup has forgotten some leases.
+    version = 1 + now % (VERSIONS - 1)
+    lease = replace(wanted, version=version, from_round=now + 1, until_round=until_round)
     return lease if notice_bytes(lease) <= plan.air.max_frame_bytes else None
 
 
@@ -133,6 +138,9 @@ class _Needs:
                 recipe = more
                 until_round = max(until_round, query.until_round or now + LEASE_ROUNDS)
         return recipe, min(until_round or now + LEASE_ROUNDS, now + LEASE_ROUNDS)
+
+    def is_strange(self, branch: Branch) -> bool:
+        return branch.number in self._situation.strange
 
     def _with_detail(self, branch: Branch, current: Recipe) -> tuple[Recipe, int]:
         """The installed recipe, with more pieces for a while if weather has blurred the field."""

@@ -19,7 +19,7 @@ from typing import Final, NamedTuple
 MAX_ZONES: Final = 256
 MAX_CUTS: Final = 3
 MAX_PIECES: Final = 32
-VERSIONS: Final = 64
+VERSIONS: Final = 256
 FOREVER: Final = 2**31 - 1
 FIRST_ROUNDS: Final = 12
 FIRST_FACTOR: Final = 8

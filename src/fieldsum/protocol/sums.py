@@ -17,6 +17,8 @@ from fieldsum.protocol.recipe import VERSIONS, family_of, is_rounded, sum_key, z
 MAX_AGE = 8
 """For how many rounds stranded sums are still worth carrying."""
 
+_VERSION_BITS = (VERSIONS - 1).bit_length()
+
 
 @dataclass(slots=True)
 class Section:
@@ -154,7 +156,7 @@ def _write_roll(bits: BitWriter, section: Section) -> None:
         return
     bits.number(len(section.others))
     for version, seats in section.rolls():
-        bits.number(version, 1)
+        bits.fixed(version, _VERSION_BITS)
         bits.seats(seats)
 
 
@@ -163,9 +165,9 @@ def _read_roll(bits: BitReader, branch: int, round_: int) -> Section:
         return Section(branch, round_, 0, bits.seats())
     rolls, roll = dict[int, int](), 0
     for _ in range(bits.number() + 1):
-        version, seats = bits.number(1), bits.seats()
-        if version >= VERSIONS or version in rolls or seats & roll:
-            raise MalformedFrameError(f"branch {branch} repeats a seat, or misnames a recipe")
+        version, seats = bits.fixed(_VERSION_BITS), bits.seats()
+        if version in rolls or seats & roll:
+            raise MalformedFrameError(f"branch {branch} repeats a seat or a recipe")
         rolls[version], roll = seats, roll | seats
     (version, _), *others = rolls.items()
     return Section(branch, round_, version, roll, others=tuple(others))

@@ -6,7 +6,7 @@ earlier section holds any of the same readings.
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 from math import nan
 
@@ -25,7 +25,7 @@ from fieldsum.protocol.recipe import (
     terms,
     zone_of,
 )
-from fieldsum.protocol.sums import Section, decode_sections
+from fieldsum.protocol.sums import Section, decode_rolls, decode_sections
 from fieldsum.recovery.equations import Equations
 from fieldsum.site import Channel, Site
 
@@ -141,12 +141,24 @@ def crowded_branches(plan: Plan, deliveries: Iterable[Delivery]) -> set[int]:
     return crowded
 
 
-def _sections(deliveries: Iterable[Delivery]) -> Iterator[tuple[int, Section]]:
+def strange_branches(orders: Orders, deliveries: Iterable[Delivery]) -> set[int]:
+    """Those in which some sensor follows a recipe that is not among the orders."""
+    return {
+        section.branch
+        for _, section in _sections(deliveries, decode_rolls)
+        for version, _ in section.rolls()
+        if version and not _lease(orders, section.branch, version, section.round)
+    }
+
+
+def _sections(
+    deliveries: Iterable[Delivery], read: Callable[[bytes, int], list[Section]] = decode_sections
+) -> Iterator[tuple[int, Section]]:
     """Each with the round in which it was heard."""
     for delivery in deliveries:
         if not delivery.closes_round:
             try:
-                for section in decode_sections(delivery.payload, delivery.round):
+                for section in read(delivery.payload, delivery.round):
                     yield delivery.round, section
             except MalformedFrameError as error:
                 log.warning("frame dropped", sender=delivery.sender, why=str(error))
@@ -162,14 +174,19 @@ def _find_branch(plan: Plan, orders: Orders, section: Section) -> Branch:
 
 
 def _find_recipe(orders: Orders, branch: Branch, version: int, round_: int) -> Recipe:
-    if version == 0:
-        return branch.recipe
+    recipe = _lease(orders, branch.number, version, round_) if version else branch.recipe
+    if recipe is None:
+        raise MalformedFrameError(f"branch {branch.number} had no recipe {version} then")
+    return recipe
+
+
+def _lease(orders: Orders, branch: int, version: int, round_: int) -> Recipe | None:
     for recipe in orders.recipes:
-        if (recipe.branch, recipe.version) == (branch.number, version) and (
+        if (recipe.branch, recipe.version) == (branch, version) and (
             recipe.from_round <= round_ < recipe.until_round
         ):
             return recipe
-    raise MalformedFrameError(f"branch {branch.number} had no recipe {version} then")
+    return None
 
 
 def _seats(roll: int) -> list[int]:

@@ -17,7 +17,7 @@ import numpy as np
 from fieldsum.engine.answers.mail import Letter, Report, Verdict
 from fieldsum.engine.area.attendance import Attendance
 from fieldsum.engine.area.coverage import Coverage
-from fieldsum.engine.area.decoding import crowded_branches
+from fieldsum.engine.area.decoding import crowded_branches, strange_branches
 from fieldsum.engine.area.ledger import Ledger
 from fieldsum.engine.area.model import AreaModel, RoundView
 from fieldsum.engine.catalog import Catalog, Entry
@@ -169,6 +169,7 @@ class Rounds:
             field={channel.name: view.field(channel.name) for channel in self._site.channels},
             crowded=crowded_branches(self._catalog.plan, self._ledger.heard_in(round_)),
             wanting=self._coverage.wanting(queries),
+            strange=strange_branches(self._orders, self._ledger.heard_in(round_)),
         )
         with contained("steering", area=self._area, round=round_):
             orders = steer(self._site, self._catalog.plan, self._orders, situation)
