@@ -1,7 +1,8 @@
 # Journal
 
 One entry for each key decision: the problem, what was tried, the figures, and what we got wrong.
-Figures are of the code at the time, and the [README](../README.md) has the latest. Start with
+Figures are of the code at the time, and the [README](../README.md) has the latest. A constant
+for which no entry gives figures should be taken as set by argument, and not by measurement. Start with
 [asking again](asking-again.md), [the allowance](the-allowance.md) and
 [bounds that hold](bounds-that-hold.md).
 

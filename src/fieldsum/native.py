@@ -20,7 +20,7 @@ from pathlib import Path
 PACKAGE = Path(__file__).parent
 BUILDS = Path(sys.prefix) / "fieldsum-native"
 HOT = {
-    "protocol": "bits frames hardware keys plan recipe sums",
+    "protocol": "bits frames hardware keys notices plan recipe sums",
     "node": "*",
     "sim": "agenda air board chance field meter patch radio",
 }

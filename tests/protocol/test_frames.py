@@ -8,8 +8,9 @@ from hypothesis import strategies as st
 
 from fieldsum.protocol import frames
 from fieldsum.protocol.bits import MalformedFrameError
-from fieldsum.protocol.frames import Frame, Knock, Move, Notice, Slots, seal, unseal
+from fieldsum.protocol.frames import Frame, seal, unseal
 from fieldsum.protocol.keys import Keyring, node_key
+from fieldsum.protocol.notices import Knock, Move, Notice, Slots, read_knock
 from fieldsum.protocol.plan import Air
 from fieldsum.protocol.recipe import EXACT, ROUNDED, Mix, Recipe, Tally, sum_key
 from fieldsum.protocol.sums import (
@@ -128,4 +129,4 @@ def test_no_rounded_sum_is_added_to_a_section_that_has_shed_some():
 def test_a_well_signed_knock_that_makes_no_sense_is_refused(knock):
     frame = Frame(frames.KNOCK, 0, 7, 9, ROUND, 0, knock.encode())
     with pytest.raises(MalformedFrameError):
-        frames.read_knock(frame, Air(600, 0.024, 0.0015, 127, 8, 20, seed=0))
+        read_knock(frame, Air(600, 0.024, 0.0015, 127, 8, 20, seed=0))

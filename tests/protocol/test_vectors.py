@@ -6,8 +6,9 @@ from pathlib import Path
 import pytest
 
 from fieldsum.protocol import frames
-from fieldsum.protocol.frames import Frame, Knock, Move, Notice, Slots, seal
+from fieldsum.protocol.frames import Frame, seal
 from fieldsum.protocol.keys import node_key
+from fieldsum.protocol.notices import Knock, Move, Notice, Slots
 from fieldsum.protocol.recipe import EXACT, ROUNDED, TALLIES, Mix, Recipe, Tally, draw, sum_key
 from fieldsum.protocol.sums import Section, encode_sections
 

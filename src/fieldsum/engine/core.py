@@ -27,7 +27,7 @@ from fieldsum.protocol.backhaul import Delivery, Orders
 from fieldsum.query.model import Answer
 
 CHECKPOINT_ROUNDS = 3
-"""The most rounds that a takeover has to solve again."""
+"""The most rounds that a takeover has to solve again: journal/one-engine-for-each-area.md."""
 
 
 class Cursor(NamedTuple):

@@ -31,6 +31,7 @@ class Calls:
 
     def __init__(self, air: Air, part: Part, now_s: float) -> None:
         self._air, self._part, self._began_s = air, part, now_s
+        # Sensors on different frequencies may share a door, and their calls must not collide.
         tick = part.place.door - draw(air.seed, 0, part.place.node) % 1024 / 1024
         self._early_s = min(air.round_s - tick * air.tick_s, SPREAD * air.round_s)
         self._heard_s: dict[int, float] = {}
@@ -64,7 +65,7 @@ class Calls:
         windows = []
         for heard_s in self._heard_s.values():
             rounds = max(1, floor((now_s - air.tick_s - heard_s) / air.round_s) + 1)
-            guard_s = 2e-6 * air.clock_ppm * rounds * air.round_s
+            guard_s = air.drift * rounds * air.round_s
             windows.append(self.wait(heard_s + rounds * air.round_s, guard_s))
         return windows
 

@@ -3,6 +3,8 @@
 News goes down by notices at the child's door. None is acknowledged: the child's next frame shows
 what it knows, and the parent repeats itself until that is right. A child that has fallen silent is
 called in the same way, ever more rarely, in case it has restarted or missed a change of tree.
+
+See journal/repairing-routes.md.
 """
 
 from collections.abc import Iterable, Iterator
@@ -14,8 +16,9 @@ from fieldsum.node.allowance import URGENT, USEFUL
 from fieldsum.node.clock import WIDER_EVERY
 from fieldsum.node.voice import Moment, Voice
 from fieldsum.protocol import frames
-from fieldsum.protocol.frames import Frame, Knock, Notice, Slots
+from fieldsum.protocol.frames import Frame
 from fieldsum.protocol.hardware import Send
+from fieldsum.protocol.notices import Knock, Notice, Slots
 from fieldsum.protocol.plan import Place
 from fieldsum.protocol.recipe import Recipe
 from fieldsum.protocol.sums import Section
@@ -27,6 +30,8 @@ GONE: Final = 8
 RARE_CALLS: Final = 16
 TOLD_TWICE: Final = 8
 """A lost notice holds up a whole subtree for a round, so one this heavy is sent two."""
+BOTH_OPENINGS: Final = 2
+"""A door opens twice in its tick, so a notice can have this many copies."""
 RETELL_ROUNDS: Final = 3
 LEAST_GAP: Final = 3
 """Ticks from a child's slot to its parent's. Slots fall along every link, so there is no loop."""
@@ -105,7 +110,9 @@ class Children:
         )
         if slot is not None and len(others) < room:
             planned = node in self.by_node and self.by_node[node].planned
-            child = Child(node, knock.frequency, slot, knock.door, planned, silent=1, owed=2)
+            child = Child(
+                node, knock.frequency, slot, knock.door, planned, silent=1, owed=BOTH_OPENINGS
+            )
             self.by_node[node] = child
             self._voice.at_door(frames.KNOCK, node, frame.reply_tick(), partial(self._tell, child))
 
@@ -113,7 +120,7 @@ class Children:
         """Visit the door of each child that has something to learn before that round."""
         for child in self.by_node.values():
             if not child.steady and not child.silent and self._voice.knows_time():
-                child.owed = 2
+                child.owed = BOTH_OPENINGS
             if child.owed or self.slot is None or self._stale_recipe(child, round_):
                 self._voice.at_door(
                     frames.NOTICE, child.node, child.door, partial(self._tell, child)
@@ -126,7 +133,7 @@ class Children:
         """
 
         def tell(moment: Moment) -> Send | None:
-            if not moment[1] & 1:
+            if not _is_second_opening(moment):
                 return None
             body = Notice(self._voice.move).encode()
             return self._voice.say_at(moment, frames.NOTICE, node, frequency, USEFUL, body)
@@ -134,7 +141,7 @@ class Children:
         self._voice.at_door(frames.NOTICE, node, door, tell)
 
     def _copies(self, child: Child) -> int:
-        return 2 if self.slot is None or child.weight >= TOLD_TWICE else 1
+        return BOTH_OPENINGS if self.slot is None or child.weight >= TOLD_TWICE else 1
 
     def _is_called(self, child: Child, before_round: int) -> bool:
         """Later calls are timed for when a child whose clock has wandered opens its door wide."""
@@ -159,7 +166,7 @@ class Children:
         return None
 
     def _tell(self, child: Child, moment: Moment) -> Send | None:
-        round_, is_second = moment[0] + 1, moment[1] & 1
+        round_, is_second = moment[0] + 1, _is_second_opening(moment)
         recipe = self._stale_recipe(child, round_)
         copies = max(child.owed, self._copies(child) if recipe else 0)
         if is_second:
@@ -174,3 +181,7 @@ class Children:
         return self._voice.say_at(
             moment, frames.NOTICE, child.node, child.frequency, worth, body, flags
         )
+
+
+def _is_second_opening(moment: Moment) -> bool:
+    return bool(moment[1] & 1)

@@ -2,6 +2,8 @@
 
 No answer depends on it. With old or blank flash a sensor merely takes a few rounds longer to find
 its place, for its neighbours call it until it does.
+
+See journal/keeping-time.md.
 """
 
 import struct
@@ -10,8 +12,8 @@ from typing import Final
 from fieldsum.node.children import Child
 from fieldsum.node.clock import Clock
 from fieldsum.node.route import Route
-from fieldsum.protocol.frames import Move, Slots
 from fieldsum.protocol.hardware import Board
+from fieldsum.protocol.notices import Move, Slots
 
 RATE_CHANGE: Final = 1e-6
 """Less is not worth a write."""

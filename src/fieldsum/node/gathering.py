@@ -37,9 +37,14 @@ LONGEST_HOLD: Final = 4
 """In attempts. Longer holds pass from parent to parent until a whole branch is late."""
 
 
+def sends_twice(is_wanted: bool, carried: int) -> bool:
+    """Where readings are wanted, all but a trunk send a second copy, and are asked after it."""
+    return is_wanted and carried < TRUNK
+
+
 @dataclass(slots=True)
-class Ward:
-    """A grandchild that can be overheard."""
+class Grandchild:
+    """One that can be overheard."""
 
     place: Place
     frame: Frame | None = None
@@ -52,7 +57,7 @@ class Watch:
     """How it stands with one child."""
 
     child: Child
-    wards: list[Ward]
+    grandchildren: list[Grandchild]
     copies: int
     """How many it is expected to send unasked."""
     last_attempt: int
@@ -60,7 +65,7 @@ class Watch:
     excused: bool = False
 
     def missing(self) -> int:
-        return self.child.weight - sum([ward.weight for ward in self.wards])
+        return self.child.weight - sum([grandchild.weight for grandchild in self.grandchildren])
 
     def is_urgent(self) -> bool:
         child = self.child
@@ -87,14 +92,14 @@ class Gathering:
         self.watches: dict[int, Watch] = {}
         for child in children.by_node.values():
             below = grandchildren.get(child.node, ()) if child.silent < GONE else ()
-            unasked = max(copies, 1 + (is_wanted and child.weight < TRUNK))
+            unasked = max(copies, 1 + sends_twice(is_wanted, child.weight))
             last_attempt = min(attempts, unasked + self._last_asked(child)) - 1
-            watch = Watch(child, [Ward(place) for place in below], unasked, last_attempt)
+            watch = Watch(child, [Grandchild(place) for place in below], unasked, last_attempt)
             self.watches[child.node] = watch
             self._plan_ask(watch, unasked)
             if child.silent >= ABSENT and not child.is_unproven():
-                for ward in watch.wards:
-                    self._plan_ward_ask(watch, ward, copies)
+                for grandchild in watch.grandchildren:
+                    self._plan_grandchild_ask(watch, grandchild, copies)
 
     def hear(self, watch: Watch, acks: int) -> None:
         watch.heard = True
@@ -109,12 +114,13 @@ class Gathering:
             child = watch.child
             # It has another parent: or, if it has only just been adopted, has yet to hear so.
             if child.node == frame.sender and not (child.is_unproven() and child.silent < ABSENT):
-                child.silent, watch.last_attempt, watch.wards = max(child.silent, GONE), 0, []
+                child.silent = max(child.silent, GONE)
+                watch.last_attempt, watch.grandchildren = 0, []
                 self._voice.cancel(frames.ASK, child.node)
-            for ward in watch.wards:
-                if ward.place.node == frame.sender and frame.to == child.node & 255:
+            for grandchild in watch.grandchildren:
+                if grandchild.place.node == frame.sender and frame.to == child.node & 255:
                     sections = decode_rolls(frame.body, frame.round)
-                    ward.frame, ward.weight = frame, sum([s.weight for s in sections])
+                    grandchild.frame, grandchild.weight = frame, sum([s.weight for s in sections])
 
     def is_worth_holding(self, tick: int, attempt: int) -> bool:
         """Whether to let this attempt of our own pass, for what a later one might bring.
@@ -137,8 +143,8 @@ class Gathering:
 
     def stop_asking(self, watch: Watch) -> None:
         self._voice.cancel(frames.ASK, watch.child.node)
-        for ward in watch.wards:
-            self._voice.cancel(frames.ASK, ward.place.node)
+        for grandchild in watch.grandchildren:
+            self._voice.cancel(frames.ASK, grandchild.place.node)
 
     def _last_asked(self, child: Child) -> int:
         if self._is_base:
@@ -149,7 +155,7 @@ class Gathering:
 
     def _plan_ask(self, watch: Watch, attempt: int) -> None:
         if attempt <= watch.last_attempt:
-            at_s = self._voice.time_s(self.round, 2 * (watch.child.slot + attempt * self.period))
+            at_s = self._attempt_s(watch.child.slot, attempt)
             self._voice.schedule(
                 frames.ASK, watch.child.node, at_s, partial(self._ask, watch, attempt)
             )
@@ -167,28 +173,28 @@ class Gathering:
         if is_urgent or nth < FEW_ASKS:
             self._plan_ask(watch, attempt + 1)
         if is_urgent and nth == 2 - child.silent:
-            for ward in watch.wards:
-                passed = int(self._voice.tick_in(self.round) - ward.place.slot) // self.period
-                self._plan_ward_ask(watch, ward, passed + 1)
+            for grandchild in watch.grandchildren:
+                passed = int(self._voice.tick_in(self.round) - grandchild.place.slot) // self.period
+                self._plan_grandchild_ask(watch, grandchild, passed + 1)
         if nth not in ASKED_AT and not self._is_base:
             return None
         return self._say(child.node, child.frequency, child.slot, attempt, worth)
 
-    def _plan_ward_ask(self, watch: Watch, ward: Ward, attempt: int) -> None:
-        if attempt < self.attempts and ward.asks < FEW_ASKS:
-            at_s = self._voice.time_s(self.round, 2 * (ward.place.slot + attempt * self.period))
-            ask = partial(self._ask_ward, watch, ward, attempt)
-            self._voice.schedule(frames.ASK, ward.place.node, at_s, ask)
+    def _plan_grandchild_ask(self, watch: Watch, grandchild: Grandchild, attempt: int) -> None:
+        if attempt < self.attempts and grandchild.asks < FEW_ASKS:
+            at_s = self._attempt_s(grandchild.place.slot, attempt)
+            ask = partial(self._ask_grandchild, watch, grandchild, attempt)
+            self._voice.schedule(frames.ASK, grandchild.place.node, at_s, ask)
 
-    def _ask_ward(self, watch: Watch, ward: Ward, attempt: int) -> Send | None:
+    def _ask_grandchild(self, watch: Watch, grandchild: Grandchild, attempt: int) -> Send | None:
         """A grandchild that did not overhear its parent's frame is still listening for asks."""
-        place, is_absent = ward.place, watch.child.silent >= ABSENT
-        if watch.heard or ward.frame or (place.subtree < HEAVY and not is_absent):
+        place, is_absent = grandchild.place, watch.child.silent >= ABSENT
+        if watch.heard or grandchild.frame or (place.subtree < HEAVY and not is_absent):
             return None
         # A parent that lives may be asking in this very tick, on the same frequency.
         is_ours = is_absent or attempt + 1 - watch.copies not in ASKED_AT
-        ward.asks += is_ours
-        self._plan_ward_ask(watch, ward, attempt + 1)
+        grandchild.asks += is_ours
+        self._plan_grandchild_ask(watch, grandchild, attempt + 1)
         worth = URGENT if place.subtree >= HEAVY else MINOR
         return (
             self._say(place.node, place.frequency, place.slot, attempt, worth) if is_ours else None
@@ -200,8 +206,11 @@ class Gathering:
             return self._say(child.node, child.frequency, child.slot, attempt, USEFUL, frames.HEARD)
 
         if acks and attempt < self.attempts:
-            at_s = self._voice.time_s(self.round, 2 * (child.slot + attempt * self.period))
+            at_s = self._attempt_s(child.slot, attempt)
             self._voice.schedule(ACK, child.node, at_s, ack)
+
+    def _attempt_s(self, slot: int, attempt: int) -> float:
+        return self._voice.time_s(self.round, 2 * (slot + attempt * self.period))
 
     def _say(
         self, node: int, frequency: int, slot: int, attempt: int, worth: float, flags: int = 0

@@ -1,4 +1,7 @@
-"""The sums that a sensor carries: its own reading, its children's, and any that were stranded."""
+"""The sums that a sensor carries: its own reading, its children's, and any that were stranded.
+
+See journal/self-describing-sums.md.
+"""
 
 from contextlib import suppress
 from dataclasses import replace
@@ -81,10 +84,12 @@ class Load:
         for watch in gathering.watches.values():
             all_heard &= watch.heard
             overheard: list[Section] = []
-            for ward in watch.wards:
-                if ward.frame and not any(section.holds(ward.place) for section in self._fresh):
+            for grandchild in watch.grandchildren:
+                if grandchild.frame and not any(
+                    section.holds(grandchild.place) for section in self._fresh
+                ):
                     with suppress(MalformedFrameError):
-                        sections = decode_sections(ward.frame.body, gathering.round)
+                        sections = decode_sections(grandchild.frame.body, gathering.round)
                         overheard += [s for s in sections if s.round == gathering.round]
             if overheard:
                 (self._fresh if watch.heard else self._bridged).extend(add_sections(overheard))

@@ -3,12 +3,13 @@
 from functools import partial
 
 from fieldsum.node.allowance import URGENT
-from fieldsum.node.children import ABSENT, LEAST_GAP, Child, Children
+from fieldsum.node.children import ABSENT, BOTH_OPENINGS, LEAST_GAP, Child, Children
 from fieldsum.node.uplink import Uplink
 from fieldsum.node.voice import Moment, Voice
 from fieldsum.protocol import frames
-from fieldsum.protocol.frames import Frame, Knock, Move, Slots
+from fieldsum.protocol.frames import Frame
 from fieldsum.protocol.hardware import Send
+from fieldsum.protocol.notices import Knock, Move, Slots, read_knock, read_notice
 from fieldsum.protocol.plan import MAX_CHILDREN, Part
 from fieldsum.protocol.recipe import Recipe
 
@@ -47,7 +48,7 @@ class Route:
             self.reply_ticks.append(host.door + 1)
 
     def hear_knock(self, frame: Frame) -> None:
-        knock = frames.read_knock(frame, self._voice.air)
+        knock = read_knock(frame, self._voice.air)
         self._follow(knock.move)
         if knock.move.tree != self._voice.move.tree:
             self.children.tell_move(frame.sender, knock.frequency, frame.reply_tick())
@@ -55,7 +56,7 @@ class Route:
             self.children.adopt(frame, knock, self.uplink.slot - LEAST_GAP, MAX_CHILDREN)
 
     def hear_notice(self, frame: Frame, round_: int) -> None:
-        notice = frames.read_notice(frame, self._voice.air)
+        notice = read_notice(frame, self._voice.air)
         self._follow(notice.move)
         uplink, slots = self.uplink, notice.slots
         if slots is None or notice.move.tree != self._voice.move.tree:
@@ -73,7 +74,7 @@ class Route:
         if self.children.slot != slots.child:
             self.children.slot = slots.child
             for child in self.children:
-                child.owed = 0 if child.silent else 2
+                child.owed = 0 if child.silent else BOTH_OPENINGS
         if notice.recipe:
             self._learn(notice.recipe, round_)
 
@@ -129,6 +130,6 @@ class Route:
                 if child.silent < ABSENT and child.node not in self.children.by_node:
                     self.children.tell_move(child.node, child.frequency, child.door)
             for child in self.children:
-                child.silent, child.owed = 1, 1 if part.parent else 2
+                child.silent, child.owed = 1, 1 if part.parent else BOTH_OPENINGS
                 for place in part.grandchildren[child.node]:
                     self.children.tell_move(place.node, place.frequency, place.door)

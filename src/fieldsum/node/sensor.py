@@ -16,10 +16,9 @@ from functools import partial
 from typing import Final
 
 from fieldsum.node.allowance import ROUTINE, SPARE_COPY, VITAL
-from fieldsum.node.children import TOLD_TWICE
 from fieldsum.node.clock import FRESH_S, Clock
 from fieldsum.node.flash import Flash
-from fieldsum.node.gathering import TRUNK, Gathering, Watch
+from fieldsum.node.gathering import TRUNK, Gathering, Watch, sends_twice
 from fieldsum.node.load import Load, take_reading
 from fieldsum.node.route import Route
 from fieldsum.node.search import Fix, Search
@@ -27,9 +26,10 @@ from fieldsum.node.voice import END_OF_PHASE, Errand, Voice
 from fieldsum.node.windows import Windows
 from fieldsum.protocol import frames
 from fieldsum.protocol.bits import MalformedFrameError
-from fieldsum.protocol.frames import Frame, Move, unseal
+from fieldsum.protocol.frames import Frame, unseal
 from fieldsum.protocol.hardware import Board, Send, Step
 from fieldsum.protocol.keys import Keyring
+from fieldsum.protocol.notices import Move
 from fieldsum.protocol.plan import ASK_BYTES, SENSOR_DUTY, Place, SensorKit
 from fieldsum.protocol.sums import decode_rolls, decode_sections
 
@@ -37,6 +37,9 @@ SPARED_ATTEMPTS: Final = 3
 """However late a child is, a sensor keeps this many attempts for its own frame."""
 REASSURANCES: Final = 2
 """Acks for a child that is unsure."""
+HEAVY_REPAIR: Final = 8
+"""No one overhears a repaired link, so one that carries so many sends twice. See
+journal/asking-again.md."""
 
 
 class Sensor:
@@ -160,9 +163,8 @@ class Sensor:
         part, uplink = self._route.part, self._route.uplink
         if not uplink.parent and part.place.subtree >= TRUNK:
             return [ROUTINE]  # A base asks with mains power, so these short batteries are spared.
-        # No one overhears a repaired link, so a heavy one makes up for that.
-        is_bare = uplink.parent != part.parent and part.place.subtree >= TOLD_TWICE
-        is_wanted = self._is_wanted() and part.place.subtree < TRUNK
+        is_bare = uplink.parent != part.parent and part.place.subtree >= HEAVY_REPAIR
+        is_wanted = sends_twice(self._is_wanted(), part.place.subtree)
         if uplink.parent and part.tree.copies == 1 and (is_bare or is_wanted):
             return [ROUTINE, SPARE_COPY]
         return [ROUTINE] * part.tree.copies

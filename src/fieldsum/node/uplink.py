@@ -6,7 +6,7 @@ miss, and a child whose misses run on:
 
 1. says that it is unsure, which makes a parent that hears it answer;
 2. hunts: it knocks at its grandparent's door, then at those of neighbours that send late enough;
-3. says, when they have failed it too, that it is stranded, so that its children hunt in turn.
+3. says, when they have failed it too, that it is marooned, so that its children hunt in turn.
 
 A child that keeps overhearing frames without itself on the roll hunts too. No repair moves any slot
 but the hunter's own, so none spreads (journal/repairing-routes.md).
@@ -16,7 +16,7 @@ from typing import Final
 
 from fieldsum.node.children import LEAST_GAP
 from fieldsum.protocol import frames
-from fieldsum.protocol.frames import Slots
+from fieldsum.protocol.notices import Slots
 from fieldsum.protocol.plan import Part, Place
 
 UNSURE_MISSES: Final = 2
@@ -28,11 +28,16 @@ carries its sums, which makes them harmless. A false alarm can double another tr
 BASE_PATIENCE: Final = 9
 """A silent base is silent for all its children, and the engine will move them. Wait for that."""
 SNUBS: Final = 5
-STRANDED_AFTER: Final = 2
+MAROONED_AFTER: Final = 2
 EAGER_PAIRS: Final = (2, 3)
 """In these hunts it tries two doors. To do so always would use up its allowance."""
 EAGER_HUNTS: Final = 12
 """After so many rounds of knocking, a child knocks ever more rarely."""
+TIRED_EVERY, WEARY_HUNTS, WEARY_EVERY = 4, 48, 16
+"""Once in so many rounds; and from so many hunts on, once in so many."""
+NEIGHBOUR_SKIP_ROUNDS: Final = 32
+"""Its turns among its neighbours slip by one this often, so that the widest windows, which also
+come in turn, do not always fall to the same ones."""
 MAX_RETURNS: Final = 2
 RETURNS_ROUNDS: Final = 1000
 """How often, in how long, a child goes back to a planned parent that keeps failing it."""
@@ -42,7 +47,7 @@ class Uplink:
     def __init__(self, part: Part) -> None:
         self._part = part
         self.misses = self._snubs = self._hunts = self._knocks = 0
-        self._is_stranded = self._is_bridged = False
+        self._is_marooned = self._is_bridged = False
         self._departures: list[int] = []
         """The rounds in which it gave up on its planned parent."""
         self.attach(part.parent, Slots(part.place.slot, part.parent.slot if part.parent else 0))
@@ -68,12 +73,12 @@ class Uplink:
         failing = (
             self.misses >= (patience if self.parent else BASE_PATIENCE) or self._snubs >= SNUBS
         )
-        return failing or bool(self.parent_flags & frames.STRANDED)
+        return failing or bool(self.parent_flags & frames.MAROONED)
 
     def flags(self) -> int:
         """What this sensor's frames tell its children."""
-        if self._is_stranded:
-            return frames.STRANDED | frames.ADRIFT
+        if self._is_marooned:
+            return frames.MAROONED | frames.ADRIFT
         return frames.ADRIFT if self.is_unsure() else self.parent_flags & frames.ADRIFT
 
     def miss(self, is_bridged: bool) -> None:
@@ -84,14 +89,14 @@ class Uplink:
         """The parent lives, and did or did not hear this sensor."""
         self.misses, self._snubs = 0, 0 if heard else self._snubs + 1
         if self._hunts and not self.is_hunting():
-            self._hunts, self._knocks, self._is_stranded = 0, 0, False
+            self._hunts, self._knocks, self._is_marooned = 0, 0, False
 
     def timekeeper(self, round_: int, is_steady: bool) -> Place | None:
         """A neighbour to overhear for the time, if the parent is not giving it."""
         neighbours = self._part.neighbours
-        if not neighbours or not round_ or (is_steady and self.misses < 2):
+        if not neighbours or not round_ or (is_steady and not self.is_unsure()):
             return None
-        return neighbours[(round_ - 1 + round_ // 32) % len(neighbours)]
+        return neighbours[(round_ - 1 + round_ // NEIGHBOUR_SKIP_ROUNDS) % len(neighbours)]
 
     def doors_to_try(self, earliest_slot: int) -> list[Place | None]:
         """Where to knock this round. None is the base."""
@@ -103,8 +108,9 @@ class Uplink:
         )
         doors: list[Place | None] = [None, *places] if self._part.hears_base else [*places]
         hopeless = all(place and _is_under(place, parent) for place in doors)
-        self._is_stranded = parent is not None and (hopeless or hunts > STRANDED_AFTER)
-        if not doors or (hunts > EAGER_HUNTS and hunts % (4 if hunts < 48 else 16)):
+        self._is_marooned = parent is not None and (hopeless or hunts > MAROONED_AFTER)
+        every = TIRED_EVERY if hunts < WEARY_HUNTS else WEARY_EVERY
+        if not doors or (hunts > EAGER_HUNTS and hunts % every):
             return []
         first, self._knocks = self._knocks, self._knocks + (2 if hunts in EAGER_PAIRS else 1)
         return list(

@@ -7,16 +7,19 @@ from typing import Final
 
 from fieldsum.node.allowance import Allowance
 from fieldsum.protocol import frames
-from fieldsum.protocol.frames import Frame, Move, Notice, seal
+from fieldsum.protocol.frames import Frame, seal
 from fieldsum.protocol.hardware import Send
+from fieldsum.protocol.notices import Move, Notice
 from fieldsum.protocol.plan import CALLING_FREQUENCY, Air
 
 PUNCTUAL_S: Final = 0.0005
+
+# An errand's purpose is the kind of frame that it sends, or else one of these.
 ACK: Final = 4
 END_OF_PHASE: Final = 5
 ANNOUNCEMENT: Final = 6
 _SECOND_OPENING: Final = 8
-"""An errand's purpose is one of these, or the kind of frame that it sends."""
+"""Added to a purpose, for the same errand at a door's second opening."""
 
 Errand = Callable[[], Send | None]
 Moment = tuple[int, int]

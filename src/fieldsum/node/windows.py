@@ -1,4 +1,7 @@
-"""When a sensor's receiver is on. Each window is as wide as the two clocks may be apart."""
+"""When a sensor's receiver is on. Each window is as wide as the two clocks may be apart.
+
+See journal/keeping-time.md.
+"""
 
 from typing import Final
 
@@ -34,12 +37,12 @@ class Windows:
             at_s = voice.sums_time_s(round_, child.slot)
             guard_s = self._narrow_s
             if not (child.steady and self._clock.steady) and child.silent < UNSTEADY_ROUNDS:
-                drift_s = 2e-6 * voice.air.clock_ppm * min(at_s, UNSTEADY_ROUNDS * voice.round_s)
+                drift_s = voice.air.drift * min(at_s, UNSTEADY_ROUNDS * voice.round_s)
                 guard_s = min(guard_s + drift_s, WIDEST_GUARD_S)
             windows += self._attempts(child.frequency, at_s, guard_s, attempts, gathering)
-            for ward in watch.wards:
-                if ward.frame is None:
-                    place, at_s = ward.place, voice.sums_time_s(round_, ward.place.slot)
+            for grandchild in watch.grandchildren:
+                if grandchild.frame is None:
+                    place, at_s = grandchild.place, voice.sums_time_s(round_, grandchild.place.slot)
                     keen = place.subtree >= HEAVY or child.silent >= ABSENT
                     attempts = gathering.attempts if keen else watch.copies
                     windows += self._attempts(place.frequency, at_s, guard_s, attempts, gathering)

@@ -16,7 +16,7 @@ BYTES_A_SUM = 1.3
 BYTES_A_TALLY = 2.0
 ROLL_BYTES_A_SENSOR = 0.05
 """Gaps in the roll call, from sensors that were not heard."""
-IDLE_LISTEN_S, CHILD_LISTEN_S, WARD_LISTEN_S = 0.16, 0.03, 0.018
+IDLE_LISTEN_S, CHILD_LISTEN_S, GRANDCHILD_LISTEN_S = 0.16, 0.03, 0.018
 """Windows for asks, doors and clock drift in a round, in which nothing comes."""
 MOST_ATTEMPTS = 10.0
 ROOT_ASKS, TRUNK_ASKS, LIGHT_ASKS = 1.0, 0.5, 0.78
@@ -54,9 +54,9 @@ class Tariff:
         listening_mc = self.hear_mc(size) + self.radio.rx_ma * CHILD_LISTEN_S
         return listening_mc + asks * self.send_mc(float(ASK_BYTES))
 
-    def ward_mc(self, size: N) -> N:
+    def grandchild_mc(self, size: N) -> N:
         """What a grandparent pays to overhear one sensor."""
-        return self.hear_mc(size) + self.radio.rx_ma * WARD_LISTEN_S
+        return self.hear_mc(size) + self.radio.rx_ma * GRANDCHILD_LISTEN_S
 
     def relaying_mc(self, size: N, sends: N) -> N:
         """For bytes that a sensor sends, and hears from a grandchild, a child and its parent."""
@@ -71,7 +71,7 @@ class Tariff:
         size[-1] = ASK_BYTES
         spent: Floats = self.idle_mc + sends * self.send_mc(size) + self.hear_mc(size[parent])
         spent += np.bincount(parent, self.child_mc(size, asks), count)
-        spent += np.bincount(parent[parent], self.ward_mc(size), count)
+        spent += np.bincount(parent[parent], self.grandchild_mc(size), count)
         return spent
 
     def years(self, round_mc: N) -> N:

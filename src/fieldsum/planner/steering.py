@@ -15,7 +15,7 @@ from fieldsum.planner.layout import Branch
 from fieldsum.planner.plan import Plan
 from fieldsum.planner.sums.recipes import MAX_TALLIES, seat_mask
 from fieldsum.protocol.backhaul import Orders
-from fieldsum.protocol.frames import notice_bytes
+from fieldsum.protocol.notices import notice_bytes
 from fieldsum.protocol.recipe import FIRST_FACTOR, FIRST_ROUNDS, MAX_CUTS, VERSIONS, Recipe, Tally
 from fieldsum.protocol.sums import MAX_AGE
 from fieldsum.query.members import members, threshold_steps

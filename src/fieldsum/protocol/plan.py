@@ -4,6 +4,8 @@ Time within a round is counted in ticks. A tick holds one ask from a parent and 
 reply. A sensor first sends in its `slot`, and has further attempts every `period` ticks, which it
 uses only if asked. Late in the round it opens a `door`: a tick in which it listens for news from
 its parent, or for a neighbour that wants to be adopted.
+
+See journal/timing-a-round.md.
 """
 
 from collections.abc import Mapping
@@ -38,6 +40,11 @@ class Air:
 
     def on_air_s(self, size: int) -> float:
         return self.frame_s + size * self.byte_s
+
+    @property
+    def drift(self) -> float:
+        """The most by which two crystals part in a second."""
+        return 2e-6 * self.clock_ppm
 
     @property
     def lead_s(self) -> float:

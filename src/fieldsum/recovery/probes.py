@@ -1,4 +1,7 @@
-"""What is known of a channel's probes before any reading: where they are, and what they can say."""
+"""What is known of a channel's probes before any reading: where they are, and what they can say.
+
+See journal/recovering-the-field.md.
+"""
 
 from dataclasses import dataclass
 from functools import cached_property

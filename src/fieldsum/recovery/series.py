@@ -19,7 +19,8 @@ from fieldsum.recovery.tracking.silence import RollCall, Silence
 from fieldsum.recovery.tracking.tracker import Forecast, Tracker
 
 REMEMBERED_ROUNDS = 12
-"""Longer than stranded sums are carried. An older round is rebuilt from its own sums alone."""
+"""Longer than stranded sums are carried. An older round is rebuilt from its own sums alone.
+See journal/recovering-the-field.md."""
 
 
 class Series:

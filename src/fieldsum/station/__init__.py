@@ -1,1 +1,1 @@
-"""The base station."""
+"""The base: its radio side (`core`), its disk (`journal`, `kit`), and the `process` of both."""

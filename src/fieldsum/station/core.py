@@ -9,15 +9,16 @@ from functools import partial
 from itertools import groupby
 
 from fieldsum.node.allowance import MINOR
-from fieldsum.node.children import Child, Children
+from fieldsum.node.children import BOTH_OPENINGS, Child, Children
 from fieldsum.node.gathering import Gathering
 from fieldsum.node.voice import END_OF_PHASE, Errand, Voice
 from fieldsum.protocol import frames
 from fieldsum.protocol.backhaul import Delivery, Orders
 from fieldsum.protocol.bits import MalformedFrameError
-from fieldsum.protocol.frames import Frame, Move, unseal
+from fieldsum.protocol.frames import Frame, unseal
 from fieldsum.protocol.hardware import Send, Step
 from fieldsum.protocol.keys import Keyring
+from fieldsum.protocol.notices import Move, read_knock
 from fieldsum.protocol.plan import BASE_DUTY, TURNAROUND_S, BaseKit, BasePart
 from fieldsum.protocol.recipe import Recipe
 from fieldsum.protocol.sums import decode_sections, encode_sections
@@ -101,7 +102,7 @@ class Station:
         error_s = abs(started_s - self._voice.time_s(frame.round, frame.half_tick))
         if error_s > KNOCK_TOLERANCE_S or frame.half_tick < 2 * self._part.door:
             return
-        knock, tree = frames.read_knock(frame, self._kit.air), self._part.tree
+        knock, tree = read_knock(frame, self._kit.air), self._part.tree
         if knock.move.tree != tree.number:
             self._children.tell_move(frame.sender, knock.frequency, frame.reply_tick())
             return
@@ -154,7 +155,7 @@ class Station:
             self._voice.cancel_all()
             self._take_part(part)
             for child in self._children:
-                child.owed = 2
+                child.owed = BOTH_OPENINGS
         recipes: dict[int, Recipe] = {}
         for each in orders.values():
             recipes |= {recipe.branch: recipe for recipe in each.recipes}

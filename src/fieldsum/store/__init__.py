@@ -2,6 +2,14 @@
 
 Every write returns only once a quorum has it on disk, and every read but `follow` and `watch` sees
 all that was acknowledged before it began. Otherwise they raise `StoreUnavailableError`.
+
+answers, queries, backhaul,
+mail, leases, table            what is kept, each on a `log`, in one of the `streams`
+log, read_index                reads that no member can pass off stale
+link, connection               requests, repeated until some member answers
+signals, timekeeping           what the members pass on and do not keep: messages, and the time
+backup                         copying all of it
+member/                        one server
 """
 
 import asyncio

@@ -20,7 +20,8 @@ from fieldsum.site import Channel, Site
 
 RANKING = ("min", "max", "quantile")
 SCRAP_SIGMAS = 5
-"""The most standard deviations that one cell of a large map is likely to be given."""
+"""The most standard deviations that one cell of a large map is likely to be given.
+See "Scraps" in journal/bounds-that-hold.md."""
 LISTED_CHANCE = 0.01
 """A gauge that is less likely than this to be over a threshold is left off the list."""
 

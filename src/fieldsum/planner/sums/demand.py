@@ -2,6 +2,8 @@
 
 A *target* is one number that someone wants: a query, or one cell of a map. Its *sensitivity* is the
 share of its allowed error that one typical, unknown reading would use up.
+
+See journal/choosing-zones.md.
 """
 
 from collections.abc import Sequence

@@ -1,4 +1,7 @@
-"""Sharing out a root's frame: first tallies, then zones, and detail with what is left."""
+"""Sharing out a root's frame: first tallies, then zones, and detail with what is left.
+
+See journal/choosing-zones.md.
+"""
 
 from collections import defaultdict
 from collections.abc import Sequence

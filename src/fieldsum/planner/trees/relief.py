@@ -107,8 +107,8 @@ class _Search:
         self._sends, self._asks = expected_frames(
             self._up, self._down, self._carried, parent == self._base
         )
-        self._ward_mc = tariff.ward_mc(self._size)
-        self._wards_mc = np.bincount(parent, self._ward_mc, len(parent))
+        self._grandchild_mc = tariff.grandchild_mc(self._size)
+        self._grandchildren_mc = np.bincount(parent, self._grandchild_mc, len(parent))
         spend_mc = tariff.radio_mc(parent, self._size, self._sends, self._asks)
         spend_mc = spend_mc[:-1] + self._terrain.probe_mc
         # A few hopeless links must not make everyone else look cool.
@@ -171,10 +171,10 @@ class _Search:
         ends = ((self.parent[mover], self._asks[mover], -1), (above, asks, 1))
         for side, (host, host_asks, sign) in enumerate(ends):
             hop = self._depth[host] - 1
-            host_mc = tariff.child_mc(size, host_asks) + self._wards_mc[mover]
+            host_mc = tariff.child_mc(size, host_asks) + self._grandchildren_mc[mover]
             # What falls on a sensor that is on both paths is entered once, on the old one.
             more_mc[side * parts[rows, hop], rows, hop] += sign * host_mc
-            beyond_mc = self._ward_mc[mover] * (hop > 0)
+            beyond_mc = self._grandchild_mc[mover] * (hop > 0)
             more_mc[side * parts[rows, hop - 1], rows, hop - 1] += sign * beyond_mc
         own_mc = (sends - self._sends[mover]) * tariff.send_mc(size)
         own_mc += tariff.hear_mc(self._size[above]) - tariff.hear_mc(self._size[self.parent[mover]])

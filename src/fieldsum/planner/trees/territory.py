@@ -3,6 +3,8 @@
 Each sensor goes to the owner that is nearest by radio, after a handicap. Raising the handicap of
 whoever has most moves borders until loads are even, and every share stays connected to its owner:
 a Voronoi diagram of the graph with additive weights (Aurenhammer, Hoffmann and Aronov 1998).
+
+See journal/shaping-the-trees.md.
 """
 
 from collections.abc import Callable, Iterable

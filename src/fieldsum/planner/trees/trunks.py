@@ -1,4 +1,7 @@
-"""Trunks: one path from each piece of ground to the base, no two sharing a sensor."""
+"""Trunks: one path from each piece of ground to the base, no two sharing a sensor.
+
+See journal/shaping-the-trees.md.
+"""
 
 import numpy as np
 from scipy.optimize import linear_sum_assignment

@@ -4,6 +4,8 @@ A zone is dealt into pieces afresh each round, so the differences between its pi
 projections of the prediction's error. Their size measures that error, whatever its cause (Ward
 2009). The zone's total is left out of that measure, as the weather was read from it. So is a row
 that comes in every round, such as one side of a cut: fitting that well says nothing of the rest.
+
+See journal/bounds-that-hold.md.
 """
 
 from typing import NamedTuple

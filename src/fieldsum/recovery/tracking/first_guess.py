@@ -2,6 +2,8 @@
 
 The mean of a piece of n sensors has the variance `shared + own / n`. Small pieces therefore show
 how much neighbours differ, and large ones how much places do.
+
+See journal/recovering-the-field.md.
 """
 
 from typing import NamedTuple
