@@ -6,7 +6,7 @@ by command, and `scorecard.py promises` passing. Later work is measured against 
 It is not the textbook design. DESIGN.md had already measured that one at ten weeks of battery, so
 we went straight to sparse sums in one short frame, with a parent that speaks only to ask again. The
 textbook and hybrid designs run as rivals in `benchmarks/peers/`. Dense sums were in the baseline's
-protocol and still are, but no plan asks for them.
+protocol and still are, as the authority required both kinds, but no plan asks for them.
 
 Seed 1, one run each. No promise was broken in any.
 

@@ -76,6 +76,16 @@ def test_a_gis_reads_the_basins(http, tmp_path):
     assert pyogrio.read_info(tmp_path / "basins.geojson")["features"] == len(basins)
 
 
+def test_a_site_with_a_grid_of_its_own_can_be_drawn_but_not_put_on_the_globe(tmp_path):
+    config = site_config(tmp_path)
+    settings = config.site / "site.json"
+    settings.write_text(settings.read_text().replace("EPSG:32631", "our own grid"))
+    with deployed(config) as deployment, deployment.http() as http:
+        nodes, basins = http.get("/v1/site/nodes").json(), http.get("/v1/site/basins.geojson")
+    assert nodes["x_m"] and nodes["longitude"] is None
+    assert basins.status_code == 422 and "'our own grid'" in basins.json()["detail"]
+
+
 @pytest.mark.parametrize("name", ["tiny", "strip", "bottleneck"])
 def test_outlines_hold_their_sensors(name):
     site = make_workload(example(name, rounds=1)).site

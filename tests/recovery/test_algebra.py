@@ -5,7 +5,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from fieldsum.recovery.arrays import pack, unpack
+from fieldsum.recovery.arrays import pack_arrays, unpack_arrays
 from fieldsum.recovery.blocks import Blocks
 from fieldsum.recovery.bounds.tails import rare_errors
 from fieldsum.recovery.rows import Rows
@@ -77,5 +77,5 @@ def test_rare_errors_exceed_their_bound_no_more_often_than_asked(expected, risk)
 
 def test_arrays_come_back_as_they_were_packed():
     arrays = {"none": np.zeros((0, 2)), "number": 3, "flags": np.array([[True], [False]])}
-    for name, array in unpack(pack(arrays)).items():
+    for name, array in unpack_arrays(pack_arrays(arrays)).items():
         np.testing.assert_array_equal(array, np.asarray(arrays[name]), strict=True)

@@ -18,14 +18,14 @@ def add_up(group: Ints, values: Floats | Flags, groups: int) -> Floats:
     return np.bincount(group, values, groups).astype(np.float64, copy=False)
 
 
-def pack(arrays: Mapping[str, ArrayLike]) -> bytes:
+def pack_arrays(arrays: Mapping[str, ArrayLike]) -> bytes:
     """A line of JSON that lists the arrays, then their bytes. Equal arrays give equal bytes."""
     held = {name: np.asarray(array) for name, array in arrays.items()}
     head = [(name, array.dtype.str, array.shape) for name, array in held.items()]
     return b"".join([json.dumps(head).encode(), b"\n", *(a.tobytes() for a in held.values())])
 
 
-def unpack(data: bytes) -> dict[str, NDArray[Any]]:
+def unpack_arrays(data: bytes) -> dict[str, NDArray[Any]]:
     offset = data.index(b"\n") + 1
     arrays = {}
     for name, kind, shape in json.loads(data[:offset]):

@@ -6,7 +6,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from fieldsum.recovery.arrays import Ints, pack, unpack
+from fieldsum.recovery.arrays import Ints, pack_arrays, unpack_arrays
 from fieldsum.recovery.blocks import Blocks
 from fieldsum.recovery.equations import Equations
 from fieldsum.recovery.estimate import Estimate
@@ -76,10 +76,10 @@ class Series:
                 "forecast_rounds": list(self._forecasts),
                 "forecasts": list(self._forecasts.values()),
             }
-        return pack(arrays)
+        return pack_arrays(arrays)
 
     def load(self, data: bytes) -> None:
-        arrays = unpack(data)
+        arrays = unpack_arrays(data)
         self._round, self._tracker, self._forecasts = int(arrays["round"]), None, {}
         if "blocks" not in arrays:
             return

@@ -1,9 +1,11 @@
 """What does not change: the site, its nodes and outlines, and the region of each query."""
 
+from contextlib import suppress
 from datetime import datetime
 from functools import partial
 from typing import Annotated, Any, Literal
 
+import numpy as np
 from fastapi import APIRouter
 from pydantic import BaseModel, Field
 
@@ -14,7 +16,7 @@ from fieldsum.api.schemas import AS_PAIR
 from fieldsum.api.service import Service
 from fieldsum.query.members import basin_names
 from fieldsum.query.model import Query
-from fieldsum.site.globe import to_degrees
+from fieldsum.site.globe import UnknownCrsError, to_degrees
 
 router = APIRouter(prefix="/v1", tags=["site"])
 
@@ -46,8 +48,8 @@ class Nodes(BaseModel):
 
     x_m: list[float]
     y_m: list[float]
-    longitude: list[float]
-    latitude: list[float]
+    longitude: list[float] | None = Field(description="Null if the site's crs is not a known one.")
+    latitude: list[float] | None
     elevation_m: list[float]
     basin: list[str]
     carries: dict[str, list[int]] = Field(description="The sensors that measure each channel.")
@@ -102,12 +104,15 @@ async def get_nodes(service: Reader) -> Nodes:
     site = service.site
 
     def nodes() -> Nodes:
-        longitude, latitude = to_degrees(site.crs, list(zip(site.x_m, site.y_m, strict=True))).T
+        longitude = latitude = None
+        # The console needs only metres, and must work on a site with a grid of its own.
+        with suppress(UnknownCrsError):
+            longitude, latitude = to_degrees(site.crs, np.c_[site.x_m, site.y_m]).T.tolist()
         return Nodes(
             x_m=site.x_m.tolist(),
             y_m=site.y_m.tolist(),
-            longitude=longitude.tolist(),
-            latitude=latitude.tolist(),
+            longitude=longitude,
+            latitude=latitude,
             elevation_m=site.elevation_m.tolist(),
             basin=site.basin.tolist(),
             carries={name: flags.nonzero()[0].tolist() for name, flags in site.carries.items()},

@@ -5,7 +5,7 @@ from typing import Self
 
 import numpy as np
 
-from fieldsum.recovery.arrays import Floats, Ints, pack, unpack
+from fieldsum.recovery.arrays import Floats, Ints, pack_arrays, unpack_arrays
 from fieldsum.recovery.probes import Scale
 
 
@@ -24,9 +24,9 @@ class Partial:
     def encode(self) -> bytes:
         scale = [float(self.scale.low), float(self.scale.high), float(self.scale.step)]
         contributors = self.contributors.astype(np.int32)
-        return pack(vars(self) | {"scale": scale, "contributors": contributors})
+        return pack_arrays(vars(self) | {"scale": scale, "contributors": contributors})
 
     @classmethod
     def decode(cls, data: bytes) -> Self:
-        arrays = unpack(data)
+        arrays = unpack_arrays(data)
         return cls(Scale(*arrays.pop("scale").tolist()), **arrays)

@@ -8,7 +8,7 @@ from numpy.typing import ArrayLike
 from fieldsum.engine.answers.partial import Partial
 from fieldsum.query.members import Members, threshold_steps
 from fieldsum.query.model import COUNTING, Query
-from fieldsum.recovery.arrays import Floats, Ints, pack, unpack
+from fieldsum.recovery.arrays import Floats, Ints, pack_arrays, unpack_arrays
 from fieldsum.recovery.bounds.counts import Count, Marginals, Threshold
 from fieldsum.recovery.bounds.totals import total_over
 from fieldsum.recovery.equations import Equations
@@ -52,10 +52,12 @@ class AreaModel:
         )
 
     def dump(self) -> bytes:
-        return pack({name: np.frombuffer(s.dump(), np.uint8) for name, s in self.series.items()})
+        return pack_arrays(
+            {name: np.frombuffer(s.dump(), np.uint8) for name, s in self.series.items()}
+        )
 
     def load(self, data: bytes) -> None:
-        for name, dumped in unpack(data).items():
+        for name, dumped in unpack_arrays(data).items():
             self.series[name].load(dumped.tobytes())
 
 
