@@ -4,7 +4,7 @@ core                    one area's engine, which is two halves:
     area/               deliveries to equations, to a field, to a partial for each query
     answers/            the partials of all areas to numbered revisions
 catalog                 the queries, and the areas that each needs
-outcome, snapshot       what a step asks its driver to store
+outcome                 what a step asks its driver to store, such as `mail` and a `snapshot`
 live/                   the driver on a real store
 local, record           the driver in a replay, and what it writes down
 packing, containment    checkpoints as bytes; one failure kept from stopping the rest

@@ -17,10 +17,10 @@ safe because the store takes each revision, and each successor to an area's orde
 from collections.abc import Iterable
 from typing import NamedTuple
 
-from fieldsum.engine.answers.mail import Letter, Report
 from fieldsum.engine.answers.merger import Merger
 from fieldsum.engine.area.rounds import Rounds
 from fieldsum.engine.catalog import Catalog
+from fieldsum.engine.mail import Letter, Report
 from fieldsum.engine.outcome import Outcome
 from fieldsum.engine.packing import pack, unpack
 from fieldsum.protocol.backhaul import Delivery, Orders

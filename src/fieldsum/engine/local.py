@@ -5,9 +5,9 @@ from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from fieldsum.engine.answers.mail import decode_letter, encode_letter
 from fieldsum.engine.catalog import Catalog
 from fieldsum.engine.core import Engine
+from fieldsum.engine.mail import decode_letter, encode_letter
 from fieldsum.engine.outcome import Outcome
 from fieldsum.engine.record import Record
 from fieldsum.planner.plan import Plan

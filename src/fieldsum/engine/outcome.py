@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass, field
 
-from fieldsum.engine.answers.mail import Letter
+from fieldsum.engine.mail import Letter
 from fieldsum.engine.snapshot import Snapshot
 from fieldsum.protocol.backhaul import Orders
 from fieldsum.query.model import Answer

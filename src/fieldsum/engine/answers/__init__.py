@@ -1,4 +1,4 @@
 """The half of the engine that spans areas.
 
-Each area's `partial` comes by `mail` to one `merger`, which numbers the answer that `merge` makes.
+Each area's `partial` is posted to one `merger`, which numbers the answer that `merge` makes.
 """

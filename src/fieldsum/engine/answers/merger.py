@@ -13,11 +13,11 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fieldsum.engine.answers.mail import Report, Verdict
 from fieldsum.engine.answers.merge import merge
 from fieldsum.engine.answers.partial import Partial
 from fieldsum.engine.catalog import Catalog, Entry
 from fieldsum.engine.containment import contained
+from fieldsum.engine.mail import Report, Verdict
 from fieldsum.engine.outcome import Outcome
 from fieldsum.engine.packing import pack, unpack
 from fieldsum.planner.steering import STRAINED_SHARE

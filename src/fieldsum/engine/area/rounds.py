@@ -14,7 +14,6 @@ from collections.abc import Iterable, Mapping
 
 import numpy as np
 
-from fieldsum.engine.answers.mail import Letter, Report, Verdict
 from fieldsum.engine.area.attendance import Attendance
 from fieldsum.engine.area.coverage import Coverage
 from fieldsum.engine.area.decoding import crowded_branches, strange_branches
@@ -22,6 +21,7 @@ from fieldsum.engine.area.ledger import Ledger
 from fieldsum.engine.area.model import AreaModel, RoundView
 from fieldsum.engine.catalog import Catalog, Entry
 from fieldsum.engine.containment import contained
+from fieldsum.engine.mail import Letter, Report, Verdict
 from fieldsum.engine.outcome import Outcome
 from fieldsum.engine.packing import pack, unpack
 from fieldsum.engine.snapshot import Field, Snapshot

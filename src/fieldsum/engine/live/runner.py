@@ -12,11 +12,11 @@ from functools import partial
 from typing import NamedTuple
 
 from fieldsum.clock import Clock
-from fieldsum.engine.answers.mail import decode_letter, encode_letter
 from fieldsum.engine.containment import contained
 from fieldsum.engine.core import Engine
 from fieldsum.engine.live.archive import MODEL_ROUNDS, save_model, save_snapshot
 from fieldsum.engine.live.desk import Desk
+from fieldsum.engine.mail import decode_letter, encode_letter
 from fieldsum.engine.outcome import Outcome
 from fieldsum.protocol.backhaul import Orders
 from fieldsum.query.model import Answer
