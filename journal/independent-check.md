@@ -116,7 +116,7 @@ members stopped `up` without being named.
 | 40 faults in four hours | 0.27 | 0.17 | not traced |
 
 With the usual faults, 64 frequencies or a 19 mA receiver bring the first battery to 0.6 years, against
-about 2.4 on the usual radio. These are projected from eight hours. On eight sites, most with perfect
+2.5 on the usual radio. These are projected from eight hours. On eight sites with perfect
 links, the busiest sensor sends exactly three times the median, so the fifth promise has no slack there.
 
 **The simulator** was read again, with the changes made for speed. On four sites, 79,403 receptions
