@@ -6,7 +6,7 @@ from typing import Self, TypeVar
 import numpy as np
 
 from fieldsum.node.gathering import TRUNK
-from fieldsum.planner.arrays import Flags, Floats, Ints
+from fieldsum.planner.arrays import Floats, Ints
 from fieldsum.protocol.plan import ASK_BYTES
 from fieldsum.site import Radio, Site
 from fieldsum.units import MC_PER_MAH, YEAR_S
@@ -16,12 +16,14 @@ BYTES_A_SUM = 1.3
 BYTES_A_TALLY = 2.0
 ROLL_BYTES_A_SENSOR = 0.05
 """Gaps in the roll call, from sensors that were not heard."""
-IDLE_LISTEN_S, CHILD_LISTEN_S, GRANDCHILD_LISTEN_S = 0.16, 0.03, 0.018
+IDLE_LISTEN_S, CHILD_LISTEN_S, GRANDCHILD_LISTEN_S = 0.155, 0.022, 0.014
 """Windows for asks, doors and clock drift in a round, in which nothing comes."""
 MOST_ATTEMPTS = 10.0
-ROOT_ASKS, TRUNK_ASKS, LIGHT_ASKS = 1.0, 0.5, 0.78
-"""Beside a plain link's: a root also misses acks, and overhearing spares the others some."""
-BRIDGED_SHARE = 0.25
+TRUNK_ASKS, LIGHT_ASKS = 0.33, 0.85
+"""How often these parents ask, beside a base, which overhears nothing and spares no ask."""
+BAD_DAY = 1.3
+"""How much storms and repairs lengthen frames. Trees and resting are planned for such a day."""
+BRIDGED_SHARE = 0.33
 """A fork that has missed a child sends the two sides' sums apart, as often as this."""
 
 N = TypeVar("N", float, Floats)
@@ -78,10 +80,12 @@ class Tariff:
         return self.battery_mah * MC_PER_MAH / round_mc * self.round_s / YEAR_S
 
 
-def expected_frames(
-    up: Floats, down: Floats, carried: Ints | int, is_root: Flags | bool
-) -> tuple[Floats, Floats]:
+def ask_share(carried: Ints) -> Floats:
+    """Of a sensor that carries so many."""
+    return np.where(carried >= TRUNK, TRUNK_ASKS, LIGHT_ASKS)
+
+
+def expected_frames(up: Floats, down: Floats, share: Floats | float = 1.0) -> tuple[Floats, Floats]:
     """Frames of sums that a child sends in a round, and asks that its parent sends for them."""
-    share = np.where(is_root, ROOT_ASKS, np.where(carried >= TRUNK, TRUNK_ASKS, LIGHT_ASKS))
     asks = np.minimum(share * (1 - up) / (up * down), MOST_ATTEMPTS - 1)
     return 1 + asks * down, asks

@@ -36,8 +36,6 @@ from fieldsum.site import Site
 
 STAND_IN_EXCESS = 1.0
 """The weakest link by which an orphan should look for a new parent."""
-BAD_DAY = 1.3
-"""How much storms and repairs lengthen frames, which is when a relay needs its probes spared."""
 SENSORS_PER_PROCESS = 20_000
 """With fewer, starting a process costs too much of what its routing does."""
 MAX_PROCESSES = 8
@@ -142,7 +140,7 @@ class _Installer:
                 self.recipes.append(Recipe(len(self.recipes), mixes, tallies, frames))
         slot, door = self.scheduler.slots(tree, shape), self.scheduler.doors(tree, shape)
         layout = Layout(tree, shape, up, down, slot, door, branch, np.ones_like(zone), zone)
-        size = BAD_DAY * spending.frame_bytes(self.site, layout, self.recipes)
+        size = energy.BAD_DAY * spending.frame_bytes(self.site, layout, self.recipes)
         every = self.sparing.samples_every(
             shape.sensors, spending.round_mc(self.site, layout, size)
         )

@@ -63,5 +63,6 @@ def round_mc(site: Site, layout: Layout, size: Floats) -> Floats:
 
 def _frames(layout: Layout) -> tuple[Floats, Floats]:
     shape = layout.shape
-    sends, asks = energy.expected_frames(layout.up, layout.down, shape.size, shape.above == BASE)
+    share = np.where(shape.above == BASE, 1.0, energy.ask_share(shape.size[shape.above]))
+    sends, asks = energy.expected_frames(layout.up, layout.down, share)
     return np.maximum(sends, layout.tree.copies), asks

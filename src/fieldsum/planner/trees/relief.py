@@ -12,7 +12,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fieldsum.planner.arrays import Flags, Floats, Ints
-from fieldsum.planner.energy import FRAME_OVERHEAD_BYTES, expected_frames
+from fieldsum.planner.energy import BAD_DAY, FRAME_OVERHEAD_BYTES, ask_share, expected_frames
 from fieldsum.planner.trees.terrain import Terrain
 
 PASSES = 12
@@ -61,7 +61,9 @@ class _Search:
         self._options = np.flatnonzero(is_inner & (links.excess <= MOVE_EXCESS))
         roots, branch = np.unique(root[:-1], return_inverse=True)
         spread = np.sqrt(self._probes[:, roots]).sum(axis=0).clip(1)
-        self._growth = np.r_[(terrain.branch_bytes(branch, len(roots)) / spread)[branch], 0]
+        self._growth = np.r_[
+            (BAD_DAY * terrain.branch_bytes(branch, len(roots)) / spread)[branch], 0
+        ]
 
     def make_best_moves(self) -> bool:
         self._price()
@@ -104,9 +106,8 @@ class _Search:
     def _price(self) -> None:
         tariff, parent, everyone = self._tariff, self.parent, np.arange(self._base + 1)
         self._size = self._frame_bytes(everyone, self._probes)
-        self._sends, self._asks = expected_frames(
-            self._up, self._down, self._carried, parent == self._base
-        )
+        share = np.where(parent == self._base, 1.0, ask_share(self._carried[parent]))
+        self._sends, self._asks = expected_frames(self._up, self._down, share)
         self._grandchild_mc = tariff.grandchild_mc(self._size)
         self._grandchildren_mc = np.bincount(parent, self._grandchild_mc, len(parent))
         spend_mc = tariff.radio_mc(parent, self._size, self._sends, self._asks)
@@ -156,7 +157,9 @@ class _Search:
         (mover, above, link), tariff = moves, self._tariff
         size, probes = self._size[mover], self._probes[:, mover]
         up, down = self._links.up[link], self._links.down[link]
-        sends, asks = expected_frames(up, down, self._carried[mover], is_root=False)
+        sends, asks = expected_frames(
+            up, down, ask_share(self._carried[above] + self._carried[mover])
+        )
         old, new = self._paths[self.parent[mover]], self._paths[above]
         parts = old != new
         more_mc = np.zeros((2, *old.shape))

@@ -19,7 +19,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fieldsum.planner.arrays import Floats, Ints
-from fieldsum.planner.energy import FRAME_OVERHEAD_BYTES, expected_frames
+from fieldsum.planner.energy import FRAME_OVERHEAD_BYTES, LIGHT_ASKS, expected_frames
 from fieldsum.planner.shape import Shape
 from fieldsum.planner.trees.relief import relieve
 from fieldsum.planner.trees.terrain import Terrain
@@ -45,7 +45,7 @@ CROWN_HOPS = 12
 
 # What a choice of link costs, in hops.
 WEAKNESS, OTHER_BRANCH, LAST_RESORT = 20.0, 12.0, 60.0
-SECOND_CHILD, RELAY_PROBE = 0.5, 2.0
+SECOND_CHILD, RELAY_PROBE = 0.5, 6.0
 OPEN_TRIANGLE = (6.0, 2.0, 0.0)
 """A grandparent that cannot overhear. Tried in turn, until the round has time for the depth."""
 
@@ -92,7 +92,7 @@ def balance(terrain: Terrain, trunks: list[list[int]], pull: float) -> Shares:
     nodes = np.concatenate(trunks)
     owners = np.repeat(np.arange(count), [len(trunk) for trunk in trunks])
     above = np.concatenate([[terrain.size, *trunk[:-1]] for trunk in trunks])
-    sends, asks = expected_frames(*links.chances(nodes, above), carried=1, is_root=False)
+    sends, asks = expected_frames(*links.chances(nodes, above), LIGHT_ASKS)
     worst_sends = np.array([sends[owners == owner].max() for owner in range(count)])
     good_sends, good_asks = float(np.median(sends)), float(np.median(asks))
 
