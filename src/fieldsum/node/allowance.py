@@ -18,6 +18,7 @@ _WINDOW_S: Final = HOUR_S + 0.2
 ROUTINE: Final = 0.0
 VITAL: Final = 1.0
 URGENT: Final = 0.92
+LAST_ASKS: Final = 0.84
 USEFUL: Final = 0.76
 SPARE_COPY: Final = 0.6
 MINOR: Final = 0.5

@@ -15,10 +15,10 @@ which it woke.
 from functools import partial
 from typing import Final
 
-from fieldsum.node.allowance import ROUTINE, SPARE_COPY, VITAL
+from fieldsum.node.allowance import LAST_ASKS, ROUTINE, SPARE_COPY, VITAL
 from fieldsum.node.clock import FRESH_S, Clock
 from fieldsum.node.flash import Flash
-from fieldsum.node.gathering import TRUNK, Gathering, Watch, sends_twice
+from fieldsum.node.gathering import HEAVY, TRUNK, Gathering, Watch, sends_twice
 from fieldsum.node.load import Load, take_reading
 from fieldsum.node.route import Route
 from fieldsum.node.search import Fix, Search
@@ -165,7 +165,8 @@ class Sensor:
             return [ROUTINE]  # A base asks with mains power, so these short batteries are spared.
         is_bare = uplink.parent != part.parent and part.place.subtree >= HEAVY_REPAIR
         is_wanted = sends_twice(self._is_wanted(), part.place.subtree)
-        if uplink.parent and part.tree.copies == 1 and (is_bare or is_wanted):
+        is_unasked = uplink.is_parent_spent() and part.place.subtree >= HEAVY
+        if uplink.parent and part.tree.copies == 1 and (is_bare or is_wanted or is_unasked):
             return [ROUTINE, SPARE_COPY]
         return [ROUTINE] * part.tree.copies
 
@@ -332,7 +333,9 @@ class Sensor:
         return Step(send, tuple(listen), self._clock.local(self._voice.next_errand_s()))
 
     def _set_flags(self) -> None:
-        self._voice.flags = self._route.uplink.flags() | frames.STEADY * self._clock.steady
+        voice = self._voice
+        is_spent = not voice.allowance.affords(voice.now_s, LAST_ASKS)
+        voice.flags = self._route.uplink.flags(is_spent) | frames.STEADY * self._clock.steady
 
     def _sums_frame(self, flags: int, payload: bytes) -> Frame:
         parent = self._route.uplink.parent_node

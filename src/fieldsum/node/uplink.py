@@ -73,13 +73,18 @@ class Uplink:
         failing = (
             self.misses >= (patience if self.parent else BASE_PATIENCE) or self._snubs >= SNUBS
         )
-        return failing or bool(self.parent_flags & frames.MAROONED)
+        return failing or self.parent_flags & frames.MAROONED == frames.MAROONED
 
-    def flags(self) -> int:
+    def is_parent_spent(self) -> bool:
+        return self.parent_flags & frames.MAROONED == frames.SPENT
+
+    def flags(self, is_spent: bool) -> int:
         """What this sensor's frames tell its children."""
         if self._is_marooned:
-            return frames.MAROONED | frames.ADRIFT
-        return frames.ADRIFT if self.is_unsure() else self.parent_flags & frames.ADRIFT
+            return frames.MAROONED
+        if self.is_unsure() or self.parent_flags & frames.ADRIFT:
+            return frames.ADRIFT
+        return frames.SPENT * is_spent
 
     def miss(self, is_bridged: bool) -> None:
         """A round with no sign of the parent."""

@@ -30,8 +30,10 @@ UNSURE: Final = 4
 """Sums only: I have not overheard you lately; tell me if you hear me."""
 ADRIFT: Final = 8
 """My path to a base seems broken."""
-MAROONED: Final = 16
-"""And I can find no other: look for another parent."""
+SPENT: Final = 16
+"""I have no frames left to ask with: send twice."""
+MAROONED: Final = ADRIFT | SPENT
+"""Both together: I can find no other path, so look for another parent."""
 SHIFTED: Final = 32
 """Sums only: my slot is not the one in the plan."""
 
