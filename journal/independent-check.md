@@ -33,7 +33,7 @@ Every request, reply and webhook call was recorded, and held against the true re
 | Roles, an `id` every three seconds, and no 5xx but 503 | api | live; 64 hostile bodies on three routes | held |
 | Every saved query can be read and cancelled | api | odd names, channels and folders | broken (F); mended |
 | A backup runs live, and a restore keeps queries, answers and cursors | operations | live | held |
-| Answers are right after a restore | operations | a restore while the sensors run on | **broken** (D) |
+| Answers are right after a restore | operations | a restore while the sensors run on | broken (D); mended |
 | `up` stops all its roles, even on `kill -9`, and resumes with no gap | operations | live | held |
 | `site check` forecasts what will be heard, and names bottlenecks | your-own-site | sites | false twice (E); the network was mended |
 | Only the simulator knows the truth, and nothing is free | simulator | review, and a recount | held |
@@ -60,8 +60,9 @@ replacing a member. Cursors, repeated saves, stale reads and bad disks are the f
 | 9e80b6e, 342700f | draws | 1 | 227 | 0 | 8 | 0 |
 | 8846620 | sites | 1 | 127 | 0; two are refused at the start | 4 | 0 |
 | 8846620 | the eight draws that had failed | 1 | 8 | 0 | 6 | 0 |
+| f6c453e | draws | 2 | 45 | 0 | 1 | 0 |
 
-The live check passed all 34 of its tests at 9e80b6e, whose figures are above, and again at 8846620.
+The live check passed all 34 of its tests at 9e80b6e, whose figures are above, and again at 8846620 and f6c453e.
 
 ## The second check's findings
 
@@ -89,7 +90,8 @@ is not believed (228d186). The check was repeated and passes, but now meets only
 
 **D. After a restore, a count was out of its bound in 14 of 20 rounds.** The sensors held a recipe that
 the backup had never seen, the engine gave its version to a new one, and the old tallies were read as
-the new. A restore that also stops the simulated field hides this, as its sensors are reinstalled. **Not mended at 8846620.**
+the new. A restore that also stops the simulated field hides this, as its sensors are reinstalled.
+A lease is now numbered by its round (b4be736), and in the same test none of 197 answers missed.
 
 **E. Some sites collapsed with no fault at all**, while `site check` forecast 97% heard. Useful answers:
 
