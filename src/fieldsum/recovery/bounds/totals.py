@@ -10,16 +10,13 @@ from typing import NamedTuple
 import numpy as np
 
 from fieldsum.recovery.arrays import Floats, Ints, add_up
-from fieldsum.recovery.bounds.tails import rare_errors, risk, sigmas
+from fieldsum.recovery.bounds.tails import all_at_once, rare_errors, sigmas
 from fieldsum.recovery.estimate import Estimate
 from fieldsum.recovery.probes import Scale
 
 TILT = 0.35
 """Where a border cuts a block, one side may be too high and the other too low by this share of
 each sensor's error. Random pieces measure the size of errors well, but such a pattern hardly."""
-EVEN_SHARE = 0.2
-"""Of a map's risk, what is split evenly among its cells."""
-SPLITS_TRIED = 6
 
 
 class Totals(NamedTuple):
@@ -90,7 +87,11 @@ def _tilt(estimate: Estimate, sensors: Ints, part: Ints, block: Ints) -> Floats:
     """For each part of a block, its error if the block's errors slope across the border."""
     heard = estimate.heard[sensors]
     inside = add_up(part, heard, len(block))
-    whole = estimate.heard_in_block[block]
+    # The far side is only the rest of the pieces that the border cuts: all others are known.
+    sizes = np.append(len(estimate.mean), estimate.pieces.size)
+    piece = estimate.pieces.row_of[sensors] + 1
+    cut_part, cut = np.divmod(np.unique((part * len(sizes) + piece)[heard]), len(sizes))
+    whole = np.minimum(estimate.heard_in_block[block], add_up(cut_part, sizes[cut], len(block)))
     sigma = add_up(part, estimate.level_sigma[sensors] * heard, len(block)) / inside.clip(1)
     # A lone sensor on either side of the border makes no pattern.
     pairs = (inside - 1).clip(0) * (whole - inside - 1).clip(0)
@@ -130,16 +131,4 @@ def _bound(totals: Totals, lost: Floats, divisor: Floats, confidence: float) -> 
         squares += rare_errors(totals.failures, failure_squares, risks / 2) ** 2
         return np.asarray(totals.allowance + np.sqrt(squares))
 
-    at_risk = totals.sigma > 0
-    if at_risk.sum() < 2:
-        return at(np.full(len(at_risk), risk(confidence)))
-    # Bonferroni's inequality allows any split of the risk that does not look at the errors. It is
-    # moved towards the widest bounds, as they decide a map's status.
-    share = even = at_risk / at_risk.sum()
-    tried = []
-    for _ in range(SPLITS_TRIED):
-        tried.append(at(risk(confidence) * (EVEN_SHARE * even.max() + (1 - EVEN_SHARE) * share)))
-        width = at_risk * tried[-1] / divisor
-        share = share * (width / width.max()) ** 1.5
-        share /= share.sum()
-    return min(tried, key=lambda bound: (bound / divisor).max())
+    return all_at_once(at, totals.sigma > 0, divisor, confidence)

@@ -28,6 +28,8 @@ SIGHT_SPACINGS = 15
 UNSEEN_SPREADS = 0.2
 """How far such weather may move the field in a round, if there is none to be seen elsewhere."""
 MOST_UNSEEN_SPREADS = 3.0
+BLIND_SPREAD_SPANS = 0.05
+"""A field that was flat when last seen, such as rain on a dry day, need not have stayed so."""
 
 
 class Stir(NamedTuple):
@@ -61,13 +63,20 @@ class Motion:
         return cls(*np.zeros((4, count)))
 
     def after(
-        self, weather: Weather, expected: Floats, remote: Floats, rounds: int, spread: float
+        self,
+        weather: Weather,
+        expected: Floats,
+        remote: Floats,
+        rounds: int,
+        spread: float,
+        span: float,
     ) -> tuple[Self, Stir]:
         """`remote` is how far each probe is from one that was heard, in spacings."""
-        change, blind = expected + weather.change, _beyond(SIGHT_SPACINGS, remote)
+        change, blind = expected + weather.change, beyond(SIGHT_SPACINGS, remote)
         # Movement that has only now come to light took many rounds, and foretells nothing.
         last = change / rounds * (1 - (self.blind - blind).clip(0))
-        pace = np.hypot(UNSEEN_SPREADS * spread, np.quantile(np.abs(last), 0.95))
+        feared = np.maximum(spread, BLIND_SPREAD_SPANS * span * blind**2)
+        pace = np.hypot(UNSEEN_SPREADS * feared, np.quantile(np.abs(last), 0.95))
         unseen = self.unseen * np.minimum(1, blind / self.blind.clip(1e-9)) + blind * pace * rounds
         # Weather may also have come and gone again while no sum was seen.
         missed = min(np.sqrt(rounds - 1) * UNSEEN_SPREADS, 1) * spread + self.unseen * (remote == 0)
@@ -80,14 +89,14 @@ class Motion:
             change,
             (1 - PATCHY_SHARE) * own,
             weather.variance + PATCHY_SHARE * own,
-            weather.variance * _beyond(VOUCH_SPACINGS, remote),
+            weather.variance * beyond(VOUCH_SPACINGS, remote),
         )
         kept = np.exp(-np.abs(change) / (GAIN_LIFE_SPREADS * spread) - rounds / GAIN_LIFE_ROUNDS)
         # Weather that went on for long would have reached any heard probe that is near.
-        unseen = np.minimum(unseen, blind * (pace + blind * MOST_UNSEEN_SPREADS * spread))
+        unseen = np.minimum(unseen, blind * (pace + blind * MOST_UNSEEN_SPREADS * feared))
         return type(self)(last, (self.run + change) * kept, blind, unseen), stir
 
 
-def _beyond(reach: float, distance: Floats) -> Floats:
+def beyond(reach: float, distance: Floats) -> Floats:
     """From 0 well within `reach`, to 1 well outside it."""
     return np.asarray(-np.expm1(-((distance / reach) ** 2)))

@@ -2,7 +2,7 @@
 
 One lost frame says nothing about a reading. A long silence may: a flood drowns the sensors that
 read highest. And a probe that is not heard may have failed, so that it has no reading at all.
-The constants are chosen in journal/bounds-that-hold.md.
+The constants are chosen in journal/bounds-that-hold.md and journal/the-long-silent.md.
 """
 
 from dataclasses import dataclass
@@ -10,10 +10,12 @@ from typing import NamedTuple, Self
 
 import numpy as np
 from scipy.spatial import KDTree
+from scipy.special import bdtrc
 
 from fieldsum.recovery.arrays import Flags, Floats, Ints
 from fieldsum.recovery.probes import Probes
 from fieldsum.recovery.tracking.belief import Belief
+from fieldsum.recovery.tracking.motion import JUMP_SPREADS, beyond
 
 FORGOTTEN_ROUNDS = 432
 """After this long, a patch that is wholly silent may be off by the spread of the field."""
@@ -23,6 +25,13 @@ EXTRA_GAIN = 0.5
 """The silent may all have moved this much more, or less, than their surroundings."""
 PICKED_SIGMAS = 1.7
 """The top share f of Gaussian errors average about this times (1 - f) standard deviations."""
+LONE_GAIN = 0.45
+"""No check reaches a silent sensor, so its doubt stays at least this share of the weather since."""
+HOLE_GAIN, HOLE_SPACINGS, HOLE_ROUNDS = 0.7, 3, (4, 12)
+"""Once a patch this deep has been silent this long, it may have moved so much more than its rim."""
+LEAST_STRUCK_SHARE = 0.05
+ALARM_FROM, ALARM_FULL = 1.5, 2.5
+"""How unlikely, in powers of ten, it must be that chance put so many losses after a surprise."""
 FAILURE_MEMORY = 0.05
 
 
@@ -45,6 +54,8 @@ class Silence:
     """The variance of the weather, since its last reading, that no neighbour could vouch for."""
     broken: Flags
     """Its last word was that its probe had failed."""
+    struck: Flags
+    """Its block had just failed a check, or jumped, when it was last heard."""
     failure_rate: float
     """How often a working probe fails."""
 
@@ -52,9 +63,11 @@ class Silence:
     def none(cls, unwatched: Floats) -> Self:
         count = len(unwatched)
         nobody = np.zeros(count, np.bool_)
-        return cls(np.zeros(count, np.int32), np.zeros(count), unwatched, nobody, 0.0)
+        return cls(np.zeros(count, np.int32), np.zeros(count), unwatched, nobody, nobody, 0.0)
 
-    def after(self, rounds: int, roll: RollCall, change: Floats, unwatched: Floats) -> Self:
+    def after(
+        self, rounds: int, roll: RollCall, change: Floats, unwatched: Floats, struck: Flags
+    ) -> Self:
         tried = roll.heard | roll.failed
         alive, working = tried | roll.resting, tried & ~self.broken
         rate = float(roll.failed[working].mean()) if working.any() else self.failure_rate
@@ -63,6 +76,7 @@ class Silence:
             np.where(alive, 0, self.moved + change),
             np.where(roll.heard, 0, self.unwatched + unwatched),
             np.where(tried, roll.failed, self.broken),
+            np.where(alive, struck, self.struck | struck & (self.rounds == 0)),
             self.failure_rate + FAILURE_MEMORY * (rate - self.failure_rate),
         )
 
@@ -71,7 +85,11 @@ class Silence:
         untried = np.where(self.broken, 0.5, 1 - self.failure_rate)
         return np.where(roll.heard | roll.failed, roll.heard, untried)
 
-    def drift(self, probes: Probes, belief: Belief, spread: float) -> Floats:
+    @property
+    def least_variance(self) -> Floats:
+        return np.asarray((LONE_GAIN * self.moved) ** 2)
+
+    def drift(self, probes: Probes, belief: Belief, remote: Floats, spread: float) -> Floats:
         """A bias that grows with how long, and how densely, sensors have been silent."""
         silent = self.rounds > 0
         density = silent[probes.nearest].mean(axis=1)
@@ -80,7 +98,25 @@ class Silence:
         picked = PICKED_SIGMAS * np.sqrt(belief.variance) * (1 - density)
         outran = EXTRA_GAIN * np.abs(self.moved)
         fear = silent * self._sign(probes, belief.mean)
-        return np.asarray(fear * (picked + outran) + age * density * spread)
+        hole = beyond(HOLE_SPACINGS, remote) * np.interp(self.rounds, HOLE_ROUNDS, [0, 1])
+        swept = (self.rounds > 1) * self._alarm(belief.blocks.block) * JUMP_SPREADS
+        return np.asarray(
+            fear * (picked + outran)
+            + hole * HOLE_GAIN * np.abs(self.moved)
+            + (swept + age * density) * spread
+        )
+
+    def _alarm(self, block: Ints) -> float:
+        """From 0 to 1. A breach surprises a block and then silences it, block after block.
+
+        Sensors of one block that fell silent together are one loss, as one link may be the cause.
+        """
+        gone, present = self.rounds > 1, self.rounds == 0
+        loss = block << 32 | self.rounds
+        losses, struck = (len(np.unique(loss[some])) for some in (gone, gone & self.struck))
+        usual = max(LEAST_STRUCK_SHARE, self.struck[present].sum() / (present.sum() + 1))
+        chance = max(float(bdtrc(struck - 1, losses, usual)), 10**-ALARM_FULL)
+        return float(np.interp(-np.log10(chance), [ALARM_FROM, ALARM_FULL], [0, 1]))
 
     def _sign(self, probes: Probes, level: Floats) -> float:
         """From 0 to 1. A lost frame is blind to what it held, but a flood takes the highest."""

@@ -33,6 +33,11 @@ FIRST_NOISE_SPREADS = 0.05
 LEAST_NOISE_SPREADS = 0.005
 SUSPECT_CHECKS = 16
 """A block that fails twice within this many rounds is believed to have really changed."""
+STRUCK_CHECKS = 3
+"""A silence that begins within this many rounds of a failed check may have the same cause."""
+BYSTANDER_SPREADS = 0.5
+"""The most doubt that a first surprise casts on the block's silent sensors, which were not in it.
+See journal/a-map-of-many-cells.md."""
 STRANGER_SPREADS = 2.0
 """However long a sensor is silent, it is no more of a mystery than this."""
 
@@ -88,13 +93,13 @@ class Tracker:
         self, sums: Rows, tallies: Rows, roll: RollCall, rounds: int
     ) -> tuple[Self, Estimate, Forecast]:
         """Take in the round that is `rounds` after the last."""
-        spread = self._spread
-        moved, novelty = self._moved(sums, roll, rounds)
+        spread, remote = self._spread, remoteness(self.probes, sums.heard)
+        moved, novelty = self._moved(sums, roll, remote, rounds)
         checked, readings, rescale = moved._checked(sums, novelty, spread)
         news = readings.against(sums)
         learnt = checked.belief.updated(news).scaled(rescale)
         known = readings.updated(news).scaled(rescale)
-        estimate = checked._estimate(known, learnt, sums, tallies, roll, spread)
+        estimate = checked._estimate(known, learnt, sums, tallies, roll, remote, spread)
 
         sigma = np.hypot(np.sqrt(readings.variance), checked.motion.unseen)
         doubts = sigma + estimate.drift, estimate.unwatched + estimate.drift
@@ -104,21 +109,26 @@ class Tracker:
         learnt = learnt.scaled(np.where(sums.heard, 1, ceiling))
         return replace(checked, belief=learnt.compact()), estimate, forecast
 
-    def _moved(self, sums: Rows, roll: RollCall, rounds: int) -> tuple[Self, Floats]:
+    def _moved(
+        self, sums: Rows, roll: RollCall, remote: Floats, rounds: int
+    ) -> tuple[Self, Floats]:
         """Carried on to this round by its weather; with how new its sums were."""
         probes, spread, heard = self.probes, self._spread, sums.heard
         least_noise = max((LEAST_NOISE_SPREADS * spread) ** 2, probes.scale.step**2 / 12)
         habits = replace(self.habits, noise=max(self.habits.noise, least_noise))
         belief, expected = self.belief.ready_for(sums), habits.persistence * self.motion.last
         news = belief.moved(expected).loosened(habits.noise).against(sums)
-        weather, remote = read_weather(probes, news, heard), remoteness(probes, heard)
-        motion, stir = self.motion.after(weather, expected, remote, rounds, spread)
+        weather = read_weather(probes, news, heard)
+        motion, stir = self.motion.after(
+            weather, expected, remote, rounds, spread, probes.scale.span
+        )
         shared = probes.likeness(belief.blocks) * belief.blocks.outer(np.sqrt(stir.shared))
         belief = belief.moved(stir.change).loosened(stir.own + habits.wander * rounds, shared)
         if len(sums):
             habits = habits.with_trend(self.motion.last, motion.last)
             habits = habits.with_roughness(weather.roughness, least_noise)
-        silence = self.silence.after(rounds, roll, stir.change, stir.unwatched)
+        struck = (self.suspect > SUSPECT_CHECKS - STRUCK_CHECKS) | (weather.local > 0)
+        silence = self.silence.after(rounds, roll, stir.change, stir.unwatched, struck)
         moved = replace(self, belief=belief, habits=habits, silence=silence, motion=motion)
         return moved, news.novelty(habits.noise)
 
@@ -129,7 +139,9 @@ class Tracker:
         # A first surprise may be one probe's spike, gone next round. A second is a real change.
         lasting = np.where(self.suspect > 0, findings.missing, 0)
         belief = belief.loosened(lasting)
-        passing = findings.missing - lasting + habits.spikes(spread).unnoticed(belief)
+        most = np.where(sums.heard, np.inf, (BYSTANDER_SPREADS * spread) ** 2)
+        passing = np.minimum(findings.missing - lasting, most)
+        passing += habits.spikes(spread).unnoticed(belief)
         readings = belief.loosened(habits.noise + passing)
         suspect = np.where(findings.missing > 0, SUSPECT_CHECKS, self.suspect - findings.checked)
         suspect = suspect.clip(0).astype(np.int8)
@@ -148,6 +160,7 @@ class Tracker:
         sums: Rows,
         tallies: Rows,
         roll: RollCall,
+        remote: Floats,
         spread: float,
     ) -> Estimate:
         """`known` is the belief about the readings, once it has learnt from the sums."""
@@ -155,6 +168,8 @@ class Tracker:
         known = replace(
             known, covariance=known.covariance * caution**2 + known.blocks.outer(unseen)
         )
+        known = known.loosened((self.silence.least_variance - known.variance).clip(0))
+        drift = self.silence.drift(self.probes, known, remote, spread)
         return Estimate(
             scale=self.probes.scale,
             mean=known.mean + pieces.shared_out(pieces.residual(known.mean)),
@@ -162,7 +177,7 @@ class Tracker:
             covariance=known.covariance,
             level_sigma=np.sqrt(levels.variance) * caution,
             unwatched=np.hypot(np.sqrt(self.silence.unwatched) * caution, unseen),
-            drift=self.silence.drift(self.probes, known, spread) + pieces.shared_out(pieces.slack),
+            drift=drift + pieces.shared_out(pieces.slack),
             presence=self.silence.presence(roll),
             spread=spread,
             spikes=self.habits.spikes(spread),

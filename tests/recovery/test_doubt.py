@@ -1,0 +1,67 @@
+"""Bounds that are no wider than they need be, and those that silence must widen."""
+
+import numpy as np
+import pytest
+from scipy.special import ndtr, ndtri
+
+from fieldsum.recovery.bounds.tails import all_at_once
+from tests.recovery.plot import SPACING_M, Plot, holds
+
+pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning")
+
+
+@pytest.mark.parametrize("cells", [1, 2, 40, 5000])
+def test_the_cells_of_a_map_risk_less_between_them_than_the_query_allows(cells):
+    sigma = np.random.default_rng(cells).lognormal(0, 1, cells)
+    bounds = all_at_once(lambda risks: -ndtri(risks / 2) * sigma, sigma > 0, np.ones(cells), 0.95)
+    assert (2 * ndtr(-bounds / sigma)).sum() < 0.05
+    assert bounds.max() < 2.6 * sigma.max()
+
+
+def test_a_border_that_cuts_one_sensor_off_a_zone_leaves_only_that_sensor_in_doubt():
+    plot = Plot()
+    stray = plot.column * plot.row == 23 * 23
+    plot.zone[stray] = plot.zone[0]
+    plot.settle(3)
+    view = plot.advance(plot.read(), pieces=3)
+    answer = plot.ask(view, box=(0, 0, 4 * SPACING_M, 4 * SPACING_M))
+    assert 16 * answer.bound < 1.4 * view.field("soil")[1][stray]
+
+
+def test_one_spike_does_not_make_a_mystery_of_the_silent_sensors_of_its_zone():
+    plot = Plot().settle()
+    readings, zone = plot.read(), plot.zone == plot.zone[0]
+    readings[0] += 30
+    view = plot.advance(readings, silent=zone & (np.arange(plot.count) > 0))
+    answer = plot.ask(view, box=(0, 0, 4 * SPACING_M, 4 * SPACING_M))
+    assert holds(answer, readings[zone].mean())
+    assert answer.region_bound < 3
+
+
+def test_a_patch_that_is_long_silent_may_rise_far_more_than_its_rim():
+    plot = Plot().settle()
+    from_middle = np.hypot(plot.column - 11.5, plot.row - 11.5)
+    gain, box = 1 + 0.8 * np.exp(-((from_middle / 5) ** 4)), (1400, 1400, 3400, 3400)
+    for round_ in range(30):
+        readings = plot.read(gain * 4 * max(0, round_ - 10))
+        answer = plot.ask(plot.advance(readings, silent=from_middle < 6), box=box)
+    assert holds(answer, readings[plot.inside(box)].mean())
+
+
+def test_a_flood_that_surprises_sensors_and_then_silences_them_is_feared():
+    plot = Plot().settle()
+    wet_round = plot.column // 4 + plot.row // 4
+    for round_ in range(6):
+        wet = plot.row + plot.column < 16
+        readings = plot.read(wet * 50 * np.clip(round_ - wet_round + 1, 0, 3))
+        answer = plot.ask(plot.advance(readings, silent=wet & (round_ > wet_round)))
+    assert holds(answer, readings.mean())
+
+
+def test_a_flat_field_that_is_wholly_silent_is_not_sworn_to_be_flat_still():
+    plot = Plot()
+    for _ in range(12):
+        plot.advance(np.zeros(plot.count))
+    for _ in range(12):
+        view = plot.advance(np.zeros(plot.count), silent=True)
+    assert view.field("soil")[1].min() > 0.1 * plot.channel.max
