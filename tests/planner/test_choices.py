@@ -171,3 +171,11 @@ def test_a_round_too_short_for_the_depth_is_reported():
 def test_a_damaged_plan_is_refused():
     with pytest.raises(FieldsumError, match="damaged"):
         decode_plan(encode_plan(planned("chain")[2])[:-40])
+
+
+def test_links_that_really_are_weak_one_way_are_not_taken_for_a_noisy_survey():
+    site = make_workload(example("small", rounds=1)).site
+    src, dst, prr = site.survey
+    is_weak = np.random.default_rng(1).random(len(prr)) < 0.35
+    links = estimate_links(replace(site, survey=Survey(src, dst, np.where(is_weak, prr / 4, prr))))
+    assert np.quantile(links.chances(src[is_weak], dst[is_weak])[0], 0.9) < 0.4

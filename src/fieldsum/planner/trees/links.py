@@ -17,6 +17,8 @@ from fieldsum.site import Site
 
 LENGTH_BANDS = 24
 LINKS_A_BAND = 40
+MOST_NOISE = 0.003
+"""That of about 25 test frames each way. Directions that differ by more than this really differ."""
 LEAST_PRR = 0.02
 UNMEASURED_SHARE = 0.3
 """A direction that the survey missed is given this share of the other direction's chance."""
@@ -112,7 +114,7 @@ def _shrink(measured: Floats, length_m: Floats) -> Floats:
         np.argsort(length_m, kind="stable"), min(LENGTH_BANDS, len(shared) // LINKS_A_BAND)
     )
     # The two directions of a short link differ by little but the survey's own noise.
-    noise = max(float(np.mean(apart[bands[0]] ** 2)), 1e-9)
+    noise = float(np.clip(np.mean(apart[bands[0]] ** 2), 1e-9, MOST_NOISE))
     ceiling = shared[bands[0]].mean() + 2 * np.sqrt(max(shared[bands[0]].var() - noise, 0))
     estimate = np.empty_like(measured)
     for band in bands:
