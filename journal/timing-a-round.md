@@ -57,3 +57,19 @@ every sensor wanted the same 30 seconds, 50 to a frequency, while a minute lay u
 
 The middle row misled us for a moment: spreading out is no use to a sensor that does not know of the
 rival in the slot it moves to.
+
+## Deep sites close late
+
+A strip 22 km long, with its base at one end, lost a whole branch in one round of three, with no
+fault at all. We guessed that its hops were short of time, and were wrong. Tracing each loss showed a
+long fade on a heavy link that no grandparent could overhear: the planner had given up triangles to
+keep the tree shallow enough for an answer within five minutes.
+
+| useful | that strip | a strip of 6,000, with faults | its maps |
+| --- | --- | --- | --- |
+| close within five minutes | .64 | .82 | .22 |
+| the same trees, closing late | .52 | .82 | .20 |
+| **trees planned for a late closing** | .82 | .92 | .72 |
+
+So a tree may now use the whole round for its triangles, and closes late if it is over about 60 hops
+deep. Its answers then take up to nine minutes. The delta's trees are 33 to 44 deep, and still close early.

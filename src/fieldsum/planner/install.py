@@ -122,7 +122,7 @@ class _Installer:
             kind=self.kinds[sensors],
             tariff=energy.Tariff.of(self.site),
             max_roots=max_roots(self.air),
-            easy_hops=easy_hops(self.air, at_home=guest is None),
+            easy_hops=easy_hops(self.air),
         )
 
     def _lay_out(self, tree: Tree, shape: Shape, chances: Floats) -> Layout:

@@ -13,7 +13,7 @@ from fieldsum.units import HOUR_S
 
 PERIOD_S = 3.2
 """Between attempts: most of a fade, yet short enough for three attempts at most hops."""
-HASTY = 0.6
+HASTY = 0.8
 """Rather than shorten the period below this share, a home tree closes late."""
 LEAST_PERIOD = MAX_CHILDREN + 1
 ATTEMPTS = 10
@@ -47,8 +47,9 @@ def max_roots(air: Air) -> int:
     return min(MAX_ROOTS, max(2, _deadline(air, at_home=True) // TICKS_A_ROOT))
 
 
-def easy_hops(air: Air, at_home: bool) -> int:
-    return int(_deadline(air, at_home) / (EASY_PERIODS * _patient_period(air)))
+def easy_hops(air: Air) -> int:
+    """A deep tree closes late rather than give up its triangles."""
+    return int(_deadline(air, at_home=False) / (EASY_PERIODS * _patient_period(air)))
 
 
 def first_door(air: Air) -> int:
