@@ -74,7 +74,7 @@ def main() -> None:
     )
     parser.add_argument("--day", type=Path, help="in place of the example `storm`")
     parser.add_argument("--region", type=Path, help="in place of the example `regional`")
-    parser.add_argument("--cores", type=int, default=min(8, os.cpu_count() or 1))
+    parser.add_argument("--cores", type=int, default=min(4, os.cpu_count() or 1))
     args = parser.parse_args()
     with tempfile.TemporaryDirectory() as name:
         scratch = Path(name)
@@ -84,9 +84,13 @@ def main() -> None:
                 write_example(folder.name, folder)
         replay("a day", day, scratch)
         rounds = json.loads((region / "world/world.json").read_text())["rounds"]
-        small = replay(f"{rounds} rounds", cut_short(day, rounds, scratch / "short"), scratch)
+        short = cut_short(day, rounds, scratch / "short")
+        # A shared machine's speed drifts by the minute, so the short run is timed on either side.
+        before = replay(f"{rounds} rounds", short, scratch)
         large = replay("the region", region, scratch)
-        print(f"the region costs {large.cpu_s / small.cpu_s:.1f} times as much")
+        after = replay(f"{rounds} rounds again", short, scratch)
+        ratios = sorted(large.cpu_s / small.cpu_s for small in (before, after))
+        print(f"the region costs {ratios[0]:.1f} to {ratios[1]:.1f} times as much")
         split = replay(f"the region on {args.cores} cores", region, scratch, args.cores)
         names = [path.name for path in large.record.iterdir()]
         if filecmp.cmpfiles(large.record, split.record, names, shallow=False)[0] != names:

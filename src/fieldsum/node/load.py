@@ -53,7 +53,8 @@ def take_reading(board: Board, part: Part, recipe: Recipe, seed: int, round_: in
         for number, tally in enumerate(recipe.tallies):
             if tally.channel == channel and tally.counts(seat) and reading > tally.threshold:
                 sums[tally_key(recipe, part.recipe, number)] = 1
-    return Section(recipe.branch, round_, recipe.version, 1 << seat, frozenset(unread), sums=sums)
+    section = Section(recipe.branch, round_, recipe.version, 1 << seat, sums=sums)
+    return replace(section, unread=frozenset(unread)) if unread else section
 
 
 class Load:
@@ -157,7 +158,7 @@ class Load:
             for key in section.sums
             if is_rounded(key)
         )
-        sections[:] = [replace(section, sums=dict(section.sums)) for section in sections]
+        sections[:] = [section.with_sums(section.sums.copy()) for section in sections]
         while len(payload) > room and spare:
             for _ in range(min(len(spare), 1 + (len(payload) - room) // 2)):
                 _, index, key = spare.pop()
@@ -189,4 +190,4 @@ def _round_off(section: Section, part: Part) -> Section:
             sums[rounded_twin(key)] = value + (1 << shift >> 1) >> shift
         else:
             sums[key] = value
-    return replace(section, sums=sums)
+    return section.with_sums(sums)

@@ -7,20 +7,21 @@ reading and must not be added.
 """
 
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from itertools import groupby
+from typing import Final
 
 from fieldsum.protocol.bits import BitReader, BitWriter, MalformedFrameError
 from fieldsum.protocol.plan import Place
 from fieldsum.protocol.recipe import VERSIONS, family_of, is_rounded, sum_key, zone_of
 
-MAX_AGE = 8
+MAX_AGE: Final = 8
 """For how many rounds stranded sums are still worth carrying."""
 
-_VERSION_BITS = (VERSIONS - 1).bit_length()
+_VERSION_BITS: Final = (VERSIONS - 1).bit_length()
 
 
-@dataclass(slots=True)
+@dataclass(slots=True, init=False)
 class Section:
     """Sums of one branch and round."""
 
@@ -30,14 +31,29 @@ class Section:
     """Of the recipe that its first sensor followed, and all but the `others`."""
     roll: int
     """The seats whose readings are in the sums."""
-    unread: frozenset[tuple[int, int]] = frozenset()
+    unread: frozenset[tuple[int, int]]
     """The (seat, channel) on the roll whose probe failed."""
-    shed: bool = False
+    shed: bool
     """Some rounded sums were left out, to fit a frame. Nothing in it is rounded again."""
-    sums: dict[int, int] = field(default_factory=dict)
-    others: tuple[tuple[int, int], ...] = ()
+    sums: dict[int, int]
+    others: tuple[tuple[int, int], ...]
     """Each other version, and the seats on the roll that followed it. An order takes some rounds to
     reach everyone, and sums kept apart meanwhile would double every frame above."""
+
+    def __init__(
+        self,
+        branch: int,
+        round: int,
+        version: int,
+        roll: int,
+        unread: frozenset[tuple[int, int]] = frozenset(),
+        shed: bool = False,
+        sums: dict[int, int] | None = None,
+        others: tuple[tuple[int, int], ...] = (),
+    ) -> None:
+        """Written out, as `Listen`'s is, so that it is compiled."""
+        self.branch, self.round, self.version, self.roll = branch, round, version, roll
+        self.unread, self.shed, self.sums, self.others = unread, shed, sums or {}, others
 
     @property
     def weight(self) -> int:
@@ -45,6 +61,10 @@ class Section:
 
     def holds(self, place: Place) -> bool:
         return self.branch == place.branch and bool(self.roll >> place.seat & 1)
+
+    def with_sums(self, sums: dict[int, int]) -> "Section":
+        unread, shed, others = self.unread, self.shed, self.others
+        return Section(self.branch, self.round, self.version, self.roll, unread, shed, sums, others)
 
     def rolls(self) -> list[tuple[int, int]]:
         """Each version, and its seats."""
@@ -83,10 +103,10 @@ def _can_add(a: Section, b: Section) -> bool:
     which had shed its namesake would pass for the whole."""
     if a.branch != b.branch or a.round != b.round or a.roll & b.roll:
         return False
-    for one, other in ((a, b), (b, a)):
-        if one.shed and (other.shed or any(is_rounded(key) for key in other.sums)):
-            return False
-    return not any(is_rounded(key) for key in a.sums.keys() & b.sums.keys())
+    if a.shed or b.shed:
+        whole = b if a.shed else a
+        return not whole.shed and not any(is_rounded(key) for key in whole.sums)
+    return not any(is_rounded(key) and key in b.sums for key in a.sums)
 
 
 def _add(a: Section, b: Section) -> Section:
@@ -100,7 +120,8 @@ def _add(a: Section, b: Section) -> Section:
             if version != a.version:
                 rolls[version] = rolls.get(version, 0) | seats
         others = tuple(rolls.items())
-    roll, unread, shed = a.roll | b.roll, a.unread | b.unread, a.shed or b.shed
+    roll, shed = a.roll | b.roll, a.shed or b.shed
+    unread = a.unread | b.unread if b.unread else a.unread
     return Section(a.branch, a.round, a.version, roll, unread, shed, sums, others)
 
 
