@@ -10,6 +10,7 @@ from fieldsum.planner.steering import LEASE_ROUNDS, STORM_DETAIL, STORM_ROUNDS, 
 from fieldsum.protocol.backhaul import Orders
 from fieldsum.protocol.recipe import FIRST_ROUNDS
 from fieldsum.protocol.sums import MAX_AGE
+from fieldsum.query.model import Query
 from tests.planner.sites import generated
 
 
@@ -20,6 +21,9 @@ class Area:
         self.orders = Orders(self.site.bases[0])
         self.sensors = self.plan.areas[self.orders.area]
         self.branch = max(self.plan.branches.values(), key=lambda branch: len(branch.sensors))
+
+    def west_half(self) -> tuple[float, float, float, float]:
+        return -1e9, -1e9, float(np.median(self.site.x_m[list(self.branch.sensors)])), 1e9
 
     def close(self, round_: int, blurred: bool) -> bool:
         """Whether an order was given."""
@@ -65,3 +69,15 @@ def test_an_engine_that_has_forgotten_a_lease_replaces_it_under_another_number(a
         situation = Situation(round_, round_, [], set(), {}, strange={area.branch.number})
         (fresh,) = steer(area.site, area.plan, Orders(area.orders.area), situation).recipes
         assert fresh.version != forgotten.version
+
+
+def test_cuts_for_one_of_the_first_queries_lapse_with_the_weather(area):
+    box = Query(name="q", aggregate="mean", channel="moisture", max_error=1, box=area.west_half())
+    given = []
+    for round_ in range(40, 400):
+        situation = Situation(round_, round_, [box], {"q"} if round_ == 40 else set(), {})
+        before, area.orders = area.orders, steer(area.site, area.plan, area.orders, situation)
+        given += [round_] * (area.orders is not before)
+
+    assert given == [40]
+    assert {lease.until_round for lease in area.orders.recipes} == {40 + STORM_ROUNDS}

@@ -136,11 +136,17 @@ class _Needs:
                 break
             if more is not recipe and _fits(more, max_bytes):
                 recipe = more
-                until_round = max(until_round, query.until_round or now + LEASE_ROUNDS)
+                until_round = max(until_round, self._wanted_until(query, current))
         return recipe, min(until_round or now + LEASE_ROUNDS, now + LEASE_ROUNDS)
 
     def is_strange(self, branch: Branch) -> bool:
         return branch.number in self._situation.strange
+
+    def _wanted_until(self, query: Query, current: Recipe) -> int:
+        now = self._situation.round
+        if query.from_round or query.aggregate in COUNTING:
+            return query.until_round or now + LEASE_ROUNDS
+        return now + STORM_ROUNDS if query.name in self._situation.strained else _storm_end(current)
 
     def _with_detail(self, branch: Branch, current: Recipe) -> tuple[Recipe, int]:
         """The installed recipe, with more pieces for a while if weather has blurred the field."""
@@ -153,7 +159,7 @@ class _Needs:
             if self._is_blurred(branch, number):
                 wanted_until = now + STORM_ROUNDS
             elif current.mixes[number].detail > mix.detail:
-                wanted_until = min(current.until_round, current.from_round + STORM_ROUNDS)
+                wanted_until = _storm_end(current)
             if wanted_until > now:
                 # The planner left room in the frame for the detail of the first rounds.
                 mixes[number] = mix._replace(detail=min(STORM_DETAIL, FIRST_FACTOR * mix.detail))
@@ -171,7 +177,7 @@ class _Needs:
         now, is_lean = self._situation.round, not any(mix.detail for mix in current.mixes)
         if branch.number in self._situation.crowded and (is_lean or _is_enriched(branch, current)):
             return now + STORM_ROUNDS
-        until_round = min(current.until_round, current.from_round + STORM_ROUNDS)
+        until_round = _storm_end(current)
         return until_round if current.version and is_lean and until_round > now else 0
 
     def _is_blurred(self, branch: Branch, number: int) -> bool:
@@ -202,11 +208,17 @@ class _Needs:
         return replace(recipe, tallies=(*recipe.tallies, tally))
 
     def _with_cuts(self, recipe: Recipe, branch: Branch, query: Query, current: Recipe) -> Recipe:
-        """A query earns its cuts by being strained once, and keeps them for as long as it runs."""
+        """A query earns its cuts by being strained once, and keeps them for as long as it runs.
+
+        The installed zones were made for the first queries, so those are strained only by weather,
+        and their cuts last only as long as a storm's detail does.
+        """
         number = self._site.channel_number(query.channel)
         strained, earned = query.name in self._situation.strained, current.mixes[number].cuts
         # Every bound is wide in the first rounds, and the installed zones were made for later ones.
         strained &= query.from_round > 0 or self._situation.round >= FIRST_ROUNDS
+        if not query.from_round and self._situation.round + RENEW_ROUNDS >= _storm_end(current):
+            earned = ()
         if not (strained or earned):
             return recipe
         mix = recipe.mixes[number]
@@ -236,6 +248,11 @@ class _Needs:
                 inside[ids] = True
                 self._regions[query.name].append(inside)
         return self._regions[query.name]
+
+
+def _storm_end(current: Recipe) -> int:
+    """Until when a lease keeps what it was given for the weather."""
+    return min(current.until_round, current.from_round + STORM_ROUNDS)
 
 
 def _is_enriched(branch: Branch, current: Recipe) -> bool:
