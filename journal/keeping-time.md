@@ -54,6 +54,11 @@ sensors often hold their frames, and a held frame does not tell the time. Trying
 for a small processor, which the radio model does not charge. So the round is saved now and then, and
 only blank flash makes it more than a thousand tags.
 
+One run in several still fell just under three years, so we restarted 6,000 sensors of a calm delta
+one by one. Two searched for over 1,800 s, hearing only sensors that were not their landmarks. Now a
+stranger's sums also start glances, and neighbours on a sensor's own frequency are landmarks too. Of
+12,000 restarts, six then took over 1,000 s and the longest 1,159, which is about three years.
+
 A clock that has not been set for 12 days is now given up too. Before, it drifted out of its widest
 window and never came back. When many are lost together they [call](calling-for-the-time.md).
 

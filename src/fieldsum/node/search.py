@@ -2,9 +2,9 @@
 
 A lost sensor *sweeps*: it listens on one frequency for a whole round, which costs two days' work.
 Any control frame states the time. A neighbour's sums do not, but their slot is in the plan and
-their tag fits one round only, so trying rounds in turn finds it. Sums that were held or sent again
-show only roughly where the slots are, and the next few sweeps are mere *glances* at that moment.
-Between sweeps, which grow ever rarer, it relies on its calls (journal/keeping-time.md).
+their tag fits one round only, so trying rounds in turn finds it. Sums that were held, sent again or
+a stranger's show only roughly where the slots are, so it *glances* at that moment of the next few
+rounds. Between sweeps, which grow ever rarer, it relies on its calls (journal/keeping-time.md).
 """
 
 from contextlib import suppress
@@ -94,7 +94,7 @@ class Search:
     def _begin_sweep(self, now_s: float) -> None:
         """Neighbours' sums are likeliest; then its parent's asks; then other lost sensors."""
         part, round_s = self._part, self._kit.air.round_s
-        landmark = part.landmarks[0] if part.landmarks else part.place
+        landmark = self._first_landmark()
         frequency = (landmark.frequency, part.place.frequency, CALLING_FREQUENCY)[self._sweeps % 3]
         self._sweep = Listen(frequency, now_s, SWEEP_ROUNDS * round_s)
         self._muster = self._calls.muster(round((now_s - self.began_s) / round_s) + 1)
@@ -105,9 +105,7 @@ class Search:
 
     def _fix_by_sums(self, started_s: float, sums: Frame, data: bytes) -> Fix | None:
         air, place = self._kit.air, self._landmark_of(sums)
-        if place is None or not self._tags_left:
-            return None
-        if not sums.is_in_slot():
+        if place is None or not sums.is_in_slot() or not self._tags_left:
             self._plan_glances(started_s, place)
             return None
         self._tags_left -= 1
@@ -118,17 +116,23 @@ class Search:
         network_s = round_ * air.round_s + place.slot * air.tick_s + air.lead_s
         return Fix(network_s, not sums.flags & frames.STEADY)
 
-    def _plan_glances(self, heard_s: float, landmark: Place) -> None:
-        """In turn for that landmark's sums, and for its own parent's asks."""
-        if self._glances:
+    def _plan_glances(self, heard_s: float, landmark: Place | None) -> None:
+        """In turn for its landmarks' sums, and for its parent's asks. None is a stranger."""
+        is_sweeping = heard_s < self._sweep.start_s + self._sweep.length_s
+        if not is_sweeping or (self._glances and landmark is None):
             return
-        air, tree = self._kit.air, self._part.tree
-        doubt_s = tree.attempts * tree.period * air.tick_s
+        air, part = self._kit.air, self._part
+        doubt_s = part.tree.attempts * part.tree.period * air.tick_s * (1 if landmark else 2)
+        self._glances = []
         for rounds in range(1, GLANCES + 1):
-            place = landmark if rounds % 2 else self._part.place
-            at_s = heard_s + rounds * air.round_s + (place.slot - landmark.slot) * air.tick_s
+            place = (landmark or self._first_landmark()) if rounds % 2 else part.place
+            later_s = (place.slot - landmark.slot) * air.tick_s if landmark else 0.0
+            at_s = heard_s + rounds * air.round_s + later_s
             self._glances.append(Listen(place.frequency, at_s - doubt_s, 2 * doubt_s))
         self._next_sweep_s = max(self._next_sweep_s, at_s + doubt_s)
+
+    def _first_landmark(self) -> Place:
+        return self._part.landmarks[0] if self._part.landmarks else self._part.place
 
     def _landmark_of(self, sums: Frame) -> Place | None:
         with suppress(MalformedFrameError):

@@ -89,7 +89,12 @@ class Seating:
                 for child in shape.children(row)
             },
             neighbours=tuple(self._places[other] for other in near[:MAX_NEIGHBOURS]),
-            landmarks=tuple(other for other in audible if other.frequency == busiest),
+            landmarks=tuple(
+                other
+                for frequency in dict.fromkeys((busiest, place.frequency))
+                for other in audible
+                if other.frequency == frequency
+            ),
             hears_base=above == BASE or tree.base in good,
             zones=tuple(zones[place.seat] for zones in branch.zones),
             completes=frozenset(self._completes.get(row, ())),

@@ -111,7 +111,7 @@ class Part:
     neighbours: tuple[Place, ...]
     """Sensors of this tree that could stand in as its parent, best first."""
     landmarks: tuple[Place, ...]
-    """Neighbours that share a frequency, by which it finds the time after a restart."""
+    """Neighbours that give the time after a restart: on the likeliest frequency, then its own."""
     hears_base: bool
     zones: tuple[Zone | None, ...]
     """By channel. None where it has no such probe."""
