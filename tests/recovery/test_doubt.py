@@ -65,3 +65,16 @@ def test_a_flat_field_that_is_wholly_silent_is_not_sworn_to_be_flat_still():
     for _ in range(12):
         view = plot.advance(np.zeros(plot.count), silent=True)
     assert view.field("soil")[1].min() > 0.1 * plot.channel.max
+
+
+@pytest.mark.parametrize("rounds_ago", [0, 3, 15])
+def test_a_count_of_the_unheard_allows_for_probes_that_fail_in_a_revision_too(rounds_ago):
+    plot, rounds = Plot(), []
+    for _ in range(16):
+        readings = np.where(plot.rng.random(plot.count) < 0.25, np.nan, plot.read())
+        rounds.append((readings, plot.sums(readings, silent=plot.rng.random(plot.count) < 0.5)))
+        view = plot.model.advance(len(rounds) - 1, rounds[-1][1])
+    readings, sums = rounds[-1 - rounds_ago]
+    if rounds_ago:
+        view = plot.model.revise(15 - rounds_ago, sums)
+    assert holds(plot.ask(view, aggregate="count_above", threshold=5.0), np.sum(readings > 5))

@@ -5,7 +5,7 @@ read highest. And a probe that is not heard may have failed, so that it has no r
 The constants are chosen in journal/bounds-that-hold.md and journal/the-long-silent.md.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import NamedTuple, Self
 
 import numpy as np
@@ -33,6 +33,8 @@ LEAST_STRUCK_SHARE = 0.05
 ALARM_FROM, ALARM_FULL = 1.5, 2.5
 """How unlikely, in powers of ten, it must be that chance put so many losses after a surprise."""
 FAILURE_MEMORY = 0.05
+BROKEN_CHANCE = 0.02
+"""That a probe has failed for good, before its run of failures is weighed against luck."""
 
 
 class RollCall(NamedTuple):
@@ -52,37 +54,51 @@ class Silence:
     """How far its surroundings have moved since."""
     unwatched: Floats
     """The variance of the weather, since its last reading, that no neighbour could vouch for."""
-    broken: Flags
-    """Its last word was that its probe had failed."""
+    failures: Ints
+    """How many times running it has said that its probe failed."""
     struck: Flags
     """Its block had just failed a check, or jumped, when it was last heard."""
     failure_rate: float
     """How often a working probe fails."""
+    tries: int
+    """How many readings that rate has been learnt from."""
 
     @classmethod
     def none(cls, unwatched: Floats) -> Self:
         count = len(unwatched)
-        nobody = np.zeros(count, np.bool_)
-        return cls(np.zeros(count, np.int32), np.zeros(count), unwatched, nobody, nobody, 0.0)
+        zeros, nobody = np.zeros(count, np.int32), np.zeros(count, np.bool_)
+        return cls(zeros, np.zeros(count), unwatched, zeros, nobody, 0.0, 0)
+
+    def rewound(self, unwatched: Floats) -> Self:
+        """For a past round. Its silences are in its forecast, but probes fail as they did."""
+        fresh = self.none(unwatched)
+        return replace(
+            fresh, failures=self.failures, failure_rate=self.failure_rate, tries=self.tries
+        )
 
     def after(
         self, rounds: int, roll: RollCall, change: Floats, unwatched: Floats, struck: Flags
     ) -> Self:
         tried = roll.heard | roll.failed
-        alive, working = tried | roll.resting, tried & ~self.broken
+        alive, working = tried | roll.resting, tried & (self.failures == 0)
         rate = float(roll.failed[working].mean()) if working.any() else self.failure_rate
+        tries = self.tries + int(working.sum())
+        weight = max(FAILURE_MEMORY, 1 - self.tries / max(tries, 1))
         return type(self)(
             np.where(alive, 0, self.rounds + rounds).astype(np.int32),
             np.where(alive, 0, self.moved + change),
             np.where(roll.heard, 0, self.unwatched + unwatched),
-            np.where(tried, roll.failed, self.broken),
+            np.where(roll.heard, 0, self.failures + roll.failed).astype(np.int32),
             np.where(alive, struck, self.struck | struck & (self.rounds == 0)),
-            self.failure_rate + FAILURE_MEMORY * (rate - self.failure_rate),
+            self.failure_rate + weight * (rate - self.failure_rate),
+            tries,
         )
 
     def presence(self, roll: RollCall) -> Floats:
         """The chance that each probe gave a reading, or would have."""
-        untried = np.where(self.broken, 0.5, 1 - self.failure_rate)
+        by_luck = max(self.failure_rate, BROKEN_CHANCE) ** self.failures
+        works = by_luck / (by_luck + BROKEN_CHANCE * (self.failures > 0))
+        untried = works * (1 - self.failure_rate)
         return np.where(roll.heard | roll.failed, roll.heard, untried)
 
     @property

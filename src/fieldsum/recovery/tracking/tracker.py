@@ -71,18 +71,18 @@ class Tracker:
         belief = belief.ready_for(sums)
         belief = belief.loosened(0.0, guess.shared * probes.likeness(belief.blocks))
         habits = Habits(noise=FIRST_NOISE_SPREADS**2 * guess.own)
-        return cls._fresh(probes, belief, habits, np.full(count, guess.shared))
+        return cls._fresh(probes, belief, habits, Silence.none(np.full(count, guess.shared)))
 
     def rewound(self, forecast: Forecast) -> Self:
         """A tracker for a past round, of which only the forecast was kept."""
         mean, sigma, unwatched = (array.astype(np.float64) for array in forecast)
         belief = Belief.independent(self.probes.scale.low + mean, sigma**2)
-        return self._fresh(self.probes, belief, self.habits, unwatched**2)
+        return self._fresh(self.probes, belief, self.habits, self.silence.rewound(unwatched**2))
 
     @classmethod
-    def _fresh(cls, probes: Probes, belief: Belief, habits: Habits, unwatched: Floats) -> Self:
-        silence, motion = Silence.none(unwatched), Motion.still(len(probes))
-        return cls(probes, belief, habits, silence, motion, np.zeros(len(probes), np.int8))
+    def _fresh(cls, probes: Probes, belief: Belief, habits: Habits, silence: Silence) -> Self:
+        count = len(probes)
+        return cls(probes, belief, habits, silence, Motion.still(count), np.zeros(count, np.int8))
 
     @cached_property
     def _spread(self) -> float:
