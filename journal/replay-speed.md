@@ -2,7 +2,7 @@
 
 The target is a day of 6,000 sensors in 180 CPU-s and 2 GB, and 60,000 sensors at twelve times the cost.
 
-## Each bottleneck in turn
+## The first pass
 
 Seconds for a round of the network alone, on a busy machine, so good to about a third.
 
@@ -21,23 +21,66 @@ spent about 8 CPU-s starting a thread for each of 32 cores, before any limit cou
 
 On a quiet machine, three times in turn, 24 rounds of the storm cost 68.6, 70.8 and 70.1 CPU-s at
 04aaab2, the first replay that ran, and 41.0, 41.5 and 46.7 at d1bdd33 (before the BLAS fix, and with
-a protocol that had changed meanwhile). No run broke a promise. 4d45ae3, the baseline, was not timed.
+a protocol that had changed meanwhile). No run broke a promise.
 
-## Where it stands
+That left the day at 162-190 CPU-s, and 60,000 sensors at 12 to 15 times the cost of 6,000.
 
-At da16f7b, compiled, three runs, with the four replays sharing one otherwise quiet machine:
+## The second pass: it is the memory
 
-| replay | seconds | CPU-s |
+`perf` on the compiled code put the time in the first touch of each object, not in any arithmetic.
+A sensor is some 150 objects, and hundreds of other sensors run between two of its steps. One and
+the same round of 6,000 took 0.6 s at its best, 0.9 s on a busy machine, and 1.4 s when four
+replays took turns on one core and its cache. So **any one timing here is good only to a factor of
+1.5**, though most pairs below were run side by side or back to back.
+
+| bottleneck | what we did | measured |
 | --- | --- | --- |
-| the storm day, one core | 175, 171, 162 | not measured apart |
-| 7 rounds of 6,000 | 16, 16, 16 | 15.6, 16.3, 16.0 |
-| 7 rounds of 60,000 | 164, 172, 158 | 202, 210, 193 |
-| the same on 8 cores, with the same record | 80, 82, 79 | 275, 273, 268 |
+| Each touch also misses the table of pages, which costs double in a virtual machine | move the heap into 2 MB pages after each round (`sim/memory.py`) | a round of 6,000: 0.81 to 0.61 s. Of 60,000: 11.9 to 7.5 s |
+| At exit, Python's collector took every sensor apart | freeze the heap first | about 27 s at 60,000, against 2 s at 6,000 |
+| Checking a tag walked 35 cold keys; a radio kept dozens of cold windows, only to free them | a packed `Keyring`; windows packed once, for the radio and the meter both | were 2.5% and 5% of the profile, plus their share of lookups |
+| A fade was found by bisecting 65,536 edges | a table says where to start | was 2% |
+| Eight planning processes each loaded the whole program | one for each 20,000 sensors | planning 60,000 took 51 CPU-s in eight, and 35 in one |
+| mypyc does not compile a dataclass's `__init__` | write out those of `Listen` and `Section` | `Section`, with fewer sets: 1.44 to 1.36 s a round |
+| Ids say nothing of position, so neighbours lay far apart in memory | make them strip by strip | no gain that we could tell from the noise |
 
-At a3c3a96, once, on an overloaded machine: the day took 190 CPU-s and 0.45 GB, and all 36 rounds of
-60,000 sensors took 730 CPU-s and 2.3 GB, 15 times as much as 6,000.
+After each change the records of 36 rounds of `storm` or 72 of `faults` were the same, byte for
+byte; for `Section`, a hash of 12 rounds of radio logs was.
 
-So the day is inside its target only narrowly, only compiled, and not on a busy machine. **The twelve
-times is missed**, at 12.0 to 12.9 and 15. We made the search for collisions local, which was the one
-cost known to grow faster than the field; we suspect the processor's cache for the rest, but have not
-shown it, and have not tried a second design.
+### What lost
+
+- **Patches of ground in turn**, in one process, so that each has the cache to itself. This was our
+  first guess for the twelve times. But a patch can run only as far as its neighbours' promises,
+  and that was 1.5 frames a turn, with ten even patches or with one for each base. Rounds 1 to 5 of
+  60,000 took 88 and 87 s that way, against 86 s unsplit.
+- **Prefetching.** A C function walked a sensor's objects breadth first just before each step. In
+  one run that drew the depth afresh each second, a step took 28.7 µs with none, 26.4 with 64
+  objects and 29.0 with 200 at 60,000 sensors, and 36.3, 33.5 and 36.0 at 6,000 (on another, busier
+  core). 8% on both sides does not move the ratio, and is not worth a C module.
+- **Compiler flags.** `-O1`, `-O2` and `-O2 -fno-plt` gave 1.36, 1.36 and 1.34 s a round.
+- **Weighing the planner's moves in batches** that fit the cache: 8.5 to 7.1 s, once. Planning is now
+  about 5% of a day, and a sixth of 36 rounds.
+
+We had also suspected the collector while running (4 s of 140), and something quadratic in the
+engine. There is none: it costs 9 times as much for 10 times the sensors.
+
+### Without `make install`
+
+The source alone takes 1.9 times as long, and does not meet the target. So a replay of 300,000
+sensor-rounds or more now compiles the simulator first if it must, once, for 30 to 60 CPU-s; mypy is
+a plain dependency for that reason. With no C compiler the target is missed.
+
+## Old against new
+
+Reference workloads, seed 1, on a machine of 32 cores that ran nothing else but shared its host.
+The commits took turns, and the replays of one turn ran side by side. CPU-seconds:
+
+| replay | baseline 4d45ae3 | d5bd14f |
+| --- | --- | --- |
+| 36 rounds of `storm` | 124.5, 98.5, 93.9 | 41.4, 41.3, 41.2 |
+| 3 rounds of `regional` | 221.2, 190.0, 180.5 | 147.5, 105.5, 104.7 |
+
+The referee found no promise broken in any `storm` run. It cannot judge a run of under an hour, so
+the second row's answers are unchecked. The first turn fell in a slow spell, and d5bd14f's had four
+more replays beside it. They are our worst figures: the day took 213 CPU-s and 0.45 GB (403 not
+compiled), all 36 rounds of `regional` 578 CPU-s and 2.3 GB, and 36 of `storm`, two minutes in,
+71.9. That is 14.0 times the first `storm` run and 8.0 times the second. No promise was broken.
