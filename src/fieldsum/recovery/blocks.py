@@ -43,7 +43,7 @@ class Blocks:
         return np.add.reduceat(layers[:, self._order], self._start, axis=1)
 
     def outer(self, by_sensor: Floats) -> Floats:
-        return by_sensor[self.left] * by_sensor[self.right]
+        return np.repeat(by_sensor, self._width) * by_sensor.take(self.right)
 
     def matrix(self, by_pair: Floats) -> csr_array:
         return csr_array((by_pair, self.right, self._first_pair), (len(self.block),) * 2)

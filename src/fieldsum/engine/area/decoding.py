@@ -8,6 +8,7 @@ earlier section holds any of the same readings.
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
+from itertools import chain
 from math import nan
 
 import numpy as np
@@ -68,14 +69,14 @@ class _Rows:
             getattr(self, name).extend(getattr(other, name))
 
     def finish(self) -> Equations:
-        flat = np.array([term for row in self.terms for term in row], np.int64).reshape(-1, 2)
+        flat = np.fromiter(chain.from_iterable(chain.from_iterable(self.terms)), np.int64)
         return Equations(
             value=np.array(self.value, float),
             slack=np.array(self.slack, float),
             threshold=np.array(self.threshold, float),
             starts=np.cumsum([0, *map(len, self.terms)]),
-            sensors=flat[:, 0],
-            coefficients=flat[:, 1].astype(float),
+            sensors=flat[::2],
+            coefficients=flat[1::2].astype(float),
             zone=np.array(self.zone, np.int64),
             failed=np.array(self.failed, np.int64),
             resting=np.array(self.resting, np.int64),
@@ -128,13 +129,13 @@ def crowded_branches(plan: Plan, deliveries: Iterable[Delivery]) -> set[int]:
     """
     crowded: set[int] = set()
     for delivery in deliveries:
+        is_full = len(delivery.payload) > FULL * plan.air.max_frame_bytes
         fresh = [
             s
-            for heard, s in _sections([delivery])
+            for heard, s in _sections([delivery], decode_sections if is_full else decode_rolls)
             if s.round == heard and s.branch in plan.branches
         ]
         planned = max((len(plan.branches[section.branch].sensors) for section in fresh), default=0)
-        is_full = len(delivery.payload) > FULL * plan.air.max_frame_bytes
         is_shedding = is_full and any(section.shed for section in fresh)
         if is_shedding or sum(section.weight for section in fresh) > CROWDED * planned:
             crowded.update(section.branch for section in fresh)

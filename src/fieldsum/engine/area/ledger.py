@@ -18,7 +18,8 @@ class Ledger:
 
     def __init__(self, site: Site, plan: Plan, area: int) -> None:
         self._site, self._plan = site, plan
-        self._rounds: dict[int, dict[Delivery, int]] = defaultdict(dict)
+        self._rounds: dict[int, dict[Delivery, tuple[int, bytes]]] = defaultdict(dict)
+        """Each with its place in the order of arrival, and its bytes for every checkpoint."""
         self._arrivals = 0
         self._recipes = Orders(area)
         self.closed_round: dict[int, int] = {}
@@ -30,7 +31,7 @@ class Ledger:
         """False if it is here already, as when a base sends again after a lost confirmation."""
         if delivery in self._rounds[delivery.round]:
             return False
-        self._rounds[delivery.round][delivery] = self._arrivals
+        self._rounds[delivery.round][delivery] = self._arrivals, delivery.encode()
         self._arrivals += 1
         if delivery.closes_round:
             # A base that closes an earlier round after a later one has had its clock put right.
@@ -75,7 +76,8 @@ class Ledger:
         self._recipes = replace(self._recipes, recipes=needed)
 
     def dump(self) -> bytes:
-        deliveries = (delivery.encode() for delivery in self._in_order(self._rounds))
+        arrivals = sorted(each for heard in self._rounds.values() for each in heard.values())
+        deliveries = (data for _, data in arrivals)
         return pack(list(self.closed_round.items()), [self._recipes.encode(), *deliveries])
 
     def load(self, data: bytes) -> None:

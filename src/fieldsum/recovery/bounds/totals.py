@@ -71,9 +71,9 @@ def _doubt(estimate: Estimate, sensors: Ints, cell: Ints, cells: int) -> tuple[F
     cell_of = np.full(len(blocks.block), -1)
     cell_of[sensors] = cell
     pairs = blocks.pairs_from(sensors)
-    left = blocks.left[pairs]
-    inside = cell_of[left] == cell_of[blocks.right[pairs]]
-    by_sensor = add_up(left, estimate.covariance[pairs] * inside, len(cell_of))[sensors]
+    widths = blocks.size[blocks.block[sensors]]
+    inside = np.repeat(cell, widths) == cell_of.take(blocks.right.take(pairs))
+    by_sensor = np.add.reduceat(estimate.covariance.take(pairs) * inside, widths.cumsum() - widths)
     parts, part = np.unique(blocks.block[sensors] * cells + cell, return_inverse=True)
     variance = add_up(part, by_sensor, len(parts))
     sway = np.minimum(add_up(part, estimate.sway[sensors], len(parts)), np.sqrt(variance))
@@ -87,6 +87,8 @@ def _tilt(estimate: Estimate, sensors: Ints, part: Ints, block: Ints) -> Floats:
     """For each part of a block, its error if the block's errors slope across the border."""
     heard = estimate.heard[sensors]
     inside = add_up(part, heard, len(block))
+    if inside.max() < 2:
+        return np.zeros(len(block))
     # The far side is only the rest of the pieces that the border cuts: all others are known.
     sizes = np.append(len(estimate.mean), estimate.pieces.size)
     piece = estimate.pieces.row_of[sensors] + 1

@@ -68,14 +68,16 @@ def _interpolate(xy: Floats, seen: Shifts, spacing_m: float) -> Weather:
         shift = np.clip(shift, around.min(axis=1) - margin, around.max(axis=1) + margin)
     distance, near = tree.query(xy, range(1, count + 1))
     weight = _weights(distance, near, seen, spacing_m)
-    change = (weight * shift[near]).sum(axis=1)
+    shift, unsure = shift[near], seen.variance[near]
+    change = (weight * shift).sum(axis=1)
     # Yamamoto 2000, interpolation variance. Flatter weights keep one near block from hiding it.
     flat = np.sqrt(weight)
     flat /= flat.sum(axis=1, keepdims=True)
-    disagreement = (flat * ((shift[near] - change[:, None]) ** 2 - seen.variance[near])).sum(axis=1)
-    noise = (weight**2 * seen.variance[near]).sum(axis=1)
+    disagreement = (flat * ((shift - change[:, None]) ** 2 - unsure)).sum(axis=1)
+    noise = (weight**2 * unsure).sum(axis=1)
     variance = np.maximum(disagreement, 0) + noise + change**2 / count**2
-    widespread = 2 * np.median(np.abs(shift[near]), axis=1) + 2 * LONE_SIGMAS * np.sqrt(noise)
+    middle = np.sort(np.abs(shift), axis=1)[:, [(count - 1) // 2, count // 2]]
+    widespread = middle.sum(axis=1) + 2 * LONE_SIGMAS * np.sqrt(noise)
     return Weather(change, variance, np.maximum(np.abs(change) - widespread, 0), roughness)
 
 
