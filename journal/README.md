@@ -25,9 +25,11 @@ and are not in this repository. `fieldsum example` writes worlds of our own in t
 
 - [Trusting the survey](trusting-the-survey.md)
 - [Shaping the trees](shaping-the-trees.md)
+- [Levelling the trees](levelling-the-trees.md)
 - [Timing a round](timing-a-round.md)
 - [Choosing zones](choosing-zones.md)
 - [Sparing the relays' probes](sparing-the-relays-probes.md)
+- [The cost of an order](the-cost-of-an-order.md)
 - [Forecasting battery life](forecasting-battery-life.md)
 
 ## Recovery

@@ -71,5 +71,4 @@ all but its trunks to send twice, for 96 rounds. That made counts a few points m
 We first gave that order whenever coverage came within three points of the limit. It then fired in
 storms with no fault at all, and raised messages from 8.8 an hour to 9.4. We also blamed it for the
 first battery of `storm`, seed 1, falling from 11.4 years to 9.7. That was a wrong guess: with the
-stricter trigger it is still 9.7. The fall came with the repair changes of the same hour, and we have
-not found which.
+stricter trigger it is still 9.7. The cause was in steering: [the cost of an order](the-cost-of-an-order.md).

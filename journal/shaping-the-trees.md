@@ -27,6 +27,7 @@ thousands, and moves by about 0.3 years by chance.
 - **Triangles are most of the coverage.** If a sensor's grandparent can overhear it, a missed frame
   costs one reading instead of a subtree. Hops are half as long, and it is worth it.
 - **Relief** moves subtrees off the sensors that the forecast says are dearest, and adds 4%.
+  [A later version](levelling-the-trees.md) adds more.
 - **Wedges or patches.** Patches stay for strips and narrows, where wedges cannot be made even. On
   the `bottleneck` example, wedges alone left a branch of 106 against 77.
 

@@ -14,6 +14,8 @@ rule from the plan, so it costs no bytes.
 Each row also had a later version of the node and the trees than the one before, so the gains are not
 this choice's alone.
 
+The third of each query's slack was later [raised](levelling-the-trees.md) for lenient queries.
+
 Coverage is not the only limit. In a basin of four gauges, resting one was within 30% coverage, yet
 took the expected bound past what was asked. Rest is now also limited by each query's error.
 

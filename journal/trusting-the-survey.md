@@ -27,5 +27,8 @@ is too little to learn from, and the two directions are only drawn halfway toget
 - We expected weak neighbours of a base to be worth using as roots. Allowing links that cost 80% more
   rather than 40% added two roots to 38 and 1% to the forecast life, and put a 30% link under a
   trunk. Allowing only 20% lost three roots and 2%.
+- We took all difference between a short link's two directions for noise. On a site where a third of
+  the links really were weak one way, the survey was then ignored: 35% of the tree's links were weak,
+  and 72% of sensors heard. The noise is now capped at that of 25 test frames, and 93% are heard.
 
 No estimate can see a link that was good on the day and has since gone. That is left to repair.

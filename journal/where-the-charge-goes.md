@@ -1,7 +1,7 @@
 # Where the charge goes
 
 Ten years allows 14.4 mC a round. `python benchmarks/charge.py WORKLOAD` gives this account. It is of
-a whole calm day, seed 1, with the final protocol and without steering.
+a whole calm day, seed 1, before the trees were levelled, and without steering.
 
 | mC a round | the busiest sensor | the mean of the busiest eight | the median sensor |
 | --- | --- | --- | --- |
@@ -25,6 +25,7 @@ a whole calm day, seed 1, with the final protocol and without steering.
 | 24 bytes that listed resting sensors | [leave them out](self-describing-sums.md) | |
 | asks, on links that were never quiet | [overhear grandchildren](asking-again.md) | 11.6, for these three together |
 | trunks that carried a whole branch for fifteen hops; its own probes | [fork early](shaping-the-trees.md); [spare the probes](sparing-the-relays-probes.md) | 12.0 to 12.3 |
+| forks, which the planner had priced wrongly; long codes; asks on trunks | [level the trees](levelling-the-trees.md) | 13.5 |
 
 What is left is spread thin. The payload, which compression exists to shrink, is 22% of the busiest
 sensors' charge. Listening is 29%, and about a third of that is overhearing, which we keep because
