@@ -93,6 +93,8 @@ All were on one 32-core machine that other work kept at a load of 15 to 55.
 | D, seeds 1 to 3, `--only 'api kill' --faults 6` | 2a3b6c9 and that cure | 18 | Passed. The race is too rare for this to prove the cure |
 | E, seeds 1 to 4, `--faults 28` | 6e63c37 | 112 | **Failed on one cancellation.** It came 0.65 s before the site's clock started, and the query was still answered in round 0. The system was fixed, and the check left alone |
 | F, the same | ce10479 | 112 | **Passed all 18 checks**, over 85,080 requests, 6,287 subscriptions and 34,347 revisions. The worst delay after a single failure was 8.5 s |
+| G, seed 2 | 342700f | 40 | Passed all 18, with barriers that write nothing. The worst delay after a single failure was 8.8 s |
+| H, seed 1 | 2320c69 | 40 | Passed all 18, **with little to spare**: answers were 13.9 s late after one member was cut off. The answers had a leader again in 7 s, but the stream of checkpoints took 14 s to elect one, and that of fields 25 s. A worker waits for its writes to both, though they can be recomputed |
 
 Runs A, C, E and F together are 496 faults in which no query or answer was lost or changed. `make chaos SEEDS="1 2 3 4"` repeats
 run C, in a quarter of an hour on about nine cores. `python -m chaos 1 2 3 4 --faults 28` takes ten minutes.

@@ -38,7 +38,11 @@ bytes: 1.4 GB a year if some client asks for the latest every second, which is m
 The server has no read index, but each member will report its term and how much of its log it has applied.
 `store/read_index.py` waits for a majority in no later term than a leader, lets that leader apply what it has
 logged, and takes its last cursor. Any member's reply then says how far it has reached. A test repeats the
-pause, and fails with either the majority or the whole scheme taken out.
+pause, and fails if the leader is believed without the majority.
+
+It is no faster and no slower. With `python -m benchmarks.api.latest --replicas 3` on a quiet machine, three
+runs each, the p99 was 8.2 to 9.1 ms with the write and 8.9 to 9.5 without. Flat out, two runs each gave 1,526
+and 1,715 reads a second, against 1,618 and 1,756. (A third pair, too short to see a round, gave no figure.)
 
 The streams that forget still write their barriers, and so do the gate, a backup and `fieldsum members`,
 which are there to see that a write gets through.

@@ -4,7 +4,7 @@ The target: 6 million answers in 1 GB of memory a member, and a week of one quer
 `python -m benchmarks.store.three_years` loads 6,312,960 answers (3.4 GB a member) into three members,
 and reads 200 weeks at random, back to back, from blocks that are not in the server's cache.
 
-| | at first | now |
+| | at first | then |
 | --- | --- | --- |
 | peak memory while reading | **1,728 MB** | 671 MB |
 | peak memory while restoring or being rebuilt | **2,712 MB** | 807 MB |
@@ -17,8 +17,8 @@ Memory is the gate and the server together. Every run shared 32 cores with other
 a load of 40 to 50, so the two columns are only roughly comparable. A repeat of the second gave 791 MB,
 135 ms (321 at worst) and 265 ms (385).
 
-**Memory is met. Speed is met at the median, and missed** in more than one read in twenty (95%: 208 and
-283 ms), and for maps. We have no figure from a quiet machine.
+Memory was met. Speed was met at the median, and missed in more than one read in twenty, and for
+[maps](#a-week-of-a-map).
 
 **Memory was the cache, not the index.** With a subject for each query and day there are only 44,000
 subjects. But the server keeps every 8 MB block that it has touched in the last seconds. It gives them
@@ -27,6 +27,31 @@ it.
 
 **Reading is mostly our own Python.** Of a week on three members, about 20 ms is the server finding each
 day's last record, 33 ms is the client library parsing headers, and the rest is decoding. Reading the
-days side by side took the fetching from 84 ms to 48. A map has 400 numbers to each answer, and we
-cut the checking of each to a single sum. A faster JSON parser would save a week of maps another 30 ms,
-which is not enough, so we left it. What remains is to store a map's cells as binary.
+days side by side took the fetching from 84 ms to 48.
+
+## A week of a map
+
+A map has 400 numbers to each answer, and decoding them was 148 ms of a week's 235. We had judged that a
+faster parser would not be enough, and that the cells must be stored as binary. CPU time to decode the eight
+days that a week touches, in ms:
+
+| parser | checking each number again | trusting what we encoded |
+| --- | --- | --- |
+| `json` | 128 | 103 |
+| pydantic's | 85 | 58 |
+| `msgspec` | 80 | not tried |
+| `orjson` | 72 | **46** |
+| cells as binary | | 48, and the record is larger |
+
+So the format stays. Medians of whole reads, old (9e80b6e) and new (c1ee203) alternately:
+
+| | old | new |
+| --- | --- | --- |
+| a quiet machine, 60 days stored | 207, 207, 210 | 93, 113, 78 |
+| a shared machine, three years stored | 248, 226, 164 | 154, 134, 178 |
+| the same week over HTTP, as 5.7 MB of JSON, on the shared machine | 711, 963, 1,039 | 418, 372, 228 |
+
+**The store now meets the target at the median; over HTTP a week of a map does not.** On the shared machine
+one read in twenty still took over 181 to 226 ms. Half of the HTTP time was working out each cell's lower and
+upper ends one by one, which is now done by arrays. What is left is building and writing 800,000 numbers,
+during which that server answers no one else.
