@@ -35,8 +35,9 @@ SETTLE_ROUNDS = 3
 WANTING_ROUNDS = 96
 BLURRED_SHARE = 0.05
 """A branch gets more detail if its median sensor's bound is over this share of the range."""
-STRAINED_SHARE = 0.75
-"""A query is strained in a round whose bound is over this share of its `max_error`."""
+STRAINED_SHARES, STRAINED_CELLS = (0.75, 0.5), (100, 500)
+"""A query is strained in a round whose bound is over this share of its `max_error`. Some cell of a
+large map loses a branch in every round, and needs the room: see journal/a-map-of-many-cells.md."""
 STORM_DETAIL, STORM_ROUNDS = 16, 32
 """Enough to learn every sensor twice over. See journal/how-many-sums.md."""
 SENSORS_A_BYTE = 3
@@ -53,7 +54,7 @@ class Situation:
     """The last round that its own base closed, or -1."""
     queries: Sequence[Query]
     strained: Collection[str]
-    """The queries whose last bound was over `STRAINED_SHARE` of their `max_error`."""
+    """The queries whose last bound was over their `straining_bound`."""
     field: Mapping[str, tuple[NDArray[np.floating], NDArray[np.floating]]]
     """By channel, the mean and bound of each of the area's sensors."""
     crowded: Collection[int] = ()
@@ -62,6 +63,10 @@ class Situation:
     """The channels of which too few readings have lately been getting through."""
     strange: Collection[int] = ()
     """The branches that follow a recipe of which the engine has no record, as after a restore."""
+
+
+def straining_bound(query: Query, cells: int) -> float:
+    return query.max_error * float(np.interp(cells, STRAINED_CELLS, STRAINED_SHARES))
 
 
 def steer(site: Site, plan: Plan, orders: Orders, situation: Situation) -> Orders:

@@ -20,7 +20,7 @@ from fieldsum.engine.containment import contained
 from fieldsum.engine.mail import Report, Verdict
 from fieldsum.engine.outcome import Outcome
 from fieldsum.engine.packing import pack, unpack
-from fieldsum.planner.steering import STRAINED_SHARE
+from fieldsum.planner.steering import straining_bound
 from fieldsum.protocol.sums import MAX_AGE
 from fieldsum.query.model import Answer, Query
 
@@ -185,5 +185,6 @@ def _standing(answer: Answer) -> _Standing:
 
 def _is_strained(query: Query, answer: Answer) -> bool:
     """Better sums can narrow the bound on the contributors, but not make the silent speak."""
-    is_wide = (np.array(answer.bound, float) > STRAINED_SHARE * query.max_error).any()
+    bounds = np.array(answer.bound, float)
+    is_wide = (bounds > straining_bound(query, bounds.size)).any()
     return bool(is_wide) and 2 * len(answer.contributors) > (answer.members or 0)

@@ -15,7 +15,7 @@ from fieldsum.planner import energy, spending
 from fieldsum.planner.arrays import Flags, Floats, Ints
 from fieldsum.planner.layout import NO_PROBE
 from fieldsum.planner.plan import Plan
-from fieldsum.planner.steering import STRAINED_SHARE, Situation, steer
+from fieldsum.planner.steering import Situation, steer, straining_bound
 from fieldsum.planner.sums.demand import spread
 from fieldsum.protocol.backhaul import Orders
 from fieldsum.protocol.recipe import FIRST_ROUNDS, Recipe
@@ -100,7 +100,8 @@ def _steered(
         region = members(site, query)
         for area in np.unique(plan.area_of[region.ids]).tolist():
             asked[area].append(query)
-        if WORST_ROUND * installed.expected(query, region).bound > STRAINED_SHARE * query.max_error:
+        worst_bound = WORST_ROUND * installed.expected(query, region).bound
+        if worst_bound > straining_bound(query, region.cell_count):
             strained.add(query.name)
     for area, wanted in asked.items():
         # Steering holds back in the first rounds, so they would make a tight query look free.

@@ -29,7 +29,7 @@ LONE_GAIN = 0.45
 """No check reaches a silent sensor, so its doubt stays at least this share of the weather since."""
 HOLE_GAIN, HOLE_SPACINGS, HOLE_ROUNDS = 0.7, 3, (4, 12)
 """Once a patch this deep has been silent this long, it may have moved so much more than its rim."""
-LEAST_STRUCK_SHARE = 0.05
+LEAST_STRUCK_SHARE, ALARM_ROUNDS = 0.05, 2
 ALARM_FROM, ALARM_FULL = 1.5, 2.5
 """How unlikely, in powers of ten, it must be that chance put so many losses after a surprise."""
 FAILURE_MEMORY = 0.05
@@ -125,9 +125,12 @@ class Silence:
     def _alarm(self, block: Ints) -> float:
         """From 0 to 1. A breach surprises a block and then silences it, block after block.
 
-        Sensors of one block that fell silent together are one loss, as one link may be the cause.
+        One link may silence many at once, just as a front arrives. So the losses must have begun
+        in several rounds, and sensors of one block that fell silent together are one loss.
         """
         gone, present = self.rounds > 1, self.rounds == 0
+        if len(np.unique(self.rounds[gone & self.struck])) < ALARM_ROUNDS:
+            return 0.0
         loss = block << 32 | self.rounds
         losses, struck = (len(np.unique(loss[some])) for some in (gone, gone & self.struck))
         usual = max(LEAST_STRUCK_SHARE, self.struck[present].sum() / (present.sum() + 1))
