@@ -18,11 +18,12 @@ _WINDOW_S: Final = HOUR_S + 0.2
 ROUTINE: Final = 0.0
 VITAL: Final = 1.0
 URGENT: Final = 0.92
-LAST_ASKS: Final = 0.84
 USEFUL: Final = 0.76
 SPARE_COPY: Final = 0.6
 MINOR: Final = 0.5
 """What a frame is worth: the share of the spare frames beyond which it is not sent."""
+NEARLY_SPENT: Final = 0.84
+"""Past this share a parent has few asks left, and tells its children to send twice."""
 
 SLACK: Final = 1
 """Frames never spent: a restart can bring one more routine frame into an hour than usual."""

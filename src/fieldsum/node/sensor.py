@@ -15,7 +15,7 @@ which it woke.
 from functools import partial
 from typing import Final
 
-from fieldsum.node.allowance import LAST_ASKS, ROUTINE, SPARE_COPY, VITAL
+from fieldsum.node.allowance import NEARLY_SPENT, ROUTINE, SPARE_COPY, VITAL
 from fieldsum.node.clock import FRESH_S, Clock
 from fieldsum.node.flash import Flash
 from fieldsum.node.gathering import HEAVY, TRUNK, Gathering, Watch, sends_twice
@@ -334,7 +334,7 @@ class Sensor:
 
     def _set_flags(self) -> None:
         voice = self._voice
-        is_spent = not voice.allowance.affords(voice.now_s, LAST_ASKS)
+        is_spent = not voice.allowance.affords(voice.now_s, NEARLY_SPENT)
         voice.flags = self._route.uplink.flags(is_spent) | frames.STEADY * self._clock.steady
 
     def _sums_frame(self, flags: int, payload: bytes) -> Frame:

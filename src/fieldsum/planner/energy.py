@@ -20,7 +20,7 @@ IDLE_LISTEN_S, CHILD_LISTEN_S, GRANDCHILD_LISTEN_S = 0.155, 0.022, 0.014
 """Windows for asks, doors and clock drift in a round, in which nothing comes."""
 MOST_ATTEMPTS = 10.0
 TRUNK_ASKS, LIGHT_ASKS = 0.33, 0.85
-"""How often these parents ask, beside a base, which overhears nothing and spares no ask."""
+"""How often these parents ask, as a share of what a base would: it overhears nothing."""
 BAD_DAY = 1.3
 """How much storms and repairs lengthen frames. Trees and resting are planned for such a day."""
 BRIDGED_SHARE = 0.33

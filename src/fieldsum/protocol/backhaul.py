@@ -54,6 +54,14 @@ class Orders:
     recipes: tuple[Recipe, ...] = ()
     """Oldest first. A recipe stays for as long as sums made with it could still arrive."""
 
+    def lease(self, branch: int, version: int, round_: int) -> Recipe | None:
+        """The recipe that these three name."""
+        for recipe in self.recipes:
+            is_in_force = recipe.from_round <= round_ < recipe.until_round
+            if is_in_force and (recipe.branch, recipe.version) == (branch, version):
+                return recipe
+        return None
+
     def encode(self) -> bytes:
         return json.dumps(astuple(self), separators=(",", ":")).encode()
 

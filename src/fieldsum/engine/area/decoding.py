@@ -26,7 +26,7 @@ from fieldsum.protocol.recipe import (
     terms,
     zone_of,
 )
-from fieldsum.protocol.sums import Section, decode_rolls, decode_sections
+from fieldsum.protocol.sums import Section, decode_sections
 from fieldsum.recovery.equations import Equations
 from fieldsum.site import Channel, Site
 
@@ -37,9 +37,6 @@ Terms = list[tuple[int, int]]
 Rolls = list[tuple[Recipe, list[int]]]
 """Each recipe of a section, and the seats that followed it."""
 
-CROWDED = 1.4
-"""A frame that speaks for this many times its largest branch."""
-FULL = 0.75
 _NO_ZONE = 0xFFFF
 
 
@@ -97,7 +94,7 @@ def decode(
     channels = list(site.channels)
     rows: dict[int, list[_Rows]] = defaultdict(lambda: [_Rows() for _ in channels])
     counted: dict[int, set[int]] = defaultdict(set)
-    for _, section in sorted(_sections(deliveries), key=lambda s: (s[0], -s[1].weight)):
+    for _, section in sorted(sections_in(deliveries), key=lambda s: (s[0], -s[1].weight)):
         if only_round not in (None, section.round):
             continue
         try:
@@ -122,37 +119,7 @@ def decode(
     }
 
 
-def crowded_branches(plan: Plan, deliveries: Iterable[Delivery]) -> set[int]:
-    """Those whose frame has no room to spare, as when repairs have put two branches on one root.
-
-    Sums shed from a frame that arrives with room in it were one relay's bad round, and no more.
-    """
-    crowded: set[int] = set()
-    for delivery in deliveries:
-        is_full = len(delivery.payload) > FULL * plan.air.max_frame_bytes
-        fresh = [
-            s
-            for heard, s in _sections([delivery], decode_sections if is_full else decode_rolls)
-            if s.round == heard and s.branch in plan.branches
-        ]
-        planned = max((len(plan.branches[section.branch].sensors) for section in fresh), default=0)
-        is_shedding = is_full and any(section.shed for section in fresh)
-        if is_shedding or sum(section.weight for section in fresh) > CROWDED * planned:
-            crowded.update(section.branch for section in fresh)
-    return crowded
-
-
-def strange_branches(orders: Orders, deliveries: Iterable[Delivery]) -> set[int]:
-    """Those in which some sensor follows a recipe that is not among the orders."""
-    return {
-        section.branch
-        for _, section in _sections(deliveries, decode_rolls)
-        for version, _ in section.rolls()
-        if version and not _lease(orders, section.branch, version, section.round)
-    }
-
-
-def _sections(
+def sections_in(
     deliveries: Iterable[Delivery], read: Callable[[bytes, int], list[Section]] = decode_sections
 ) -> Iterator[tuple[int, Section]]:
     """Each with the round in which it was heard."""
@@ -175,19 +142,10 @@ def _find_branch(plan: Plan, orders: Orders, section: Section) -> Branch:
 
 
 def _find_recipe(orders: Orders, branch: Branch, version: int, round_: int) -> Recipe:
-    recipe = _lease(orders, branch.number, version, round_) if version else branch.recipe
+    recipe = orders.lease(branch.number, version, round_) if version else branch.recipe
     if recipe is None:
         raise MalformedFrameError(f"branch {branch.number} had no recipe {version} then")
     return recipe
-
-
-def _lease(orders: Orders, branch: int, version: int, round_: int) -> Recipe | None:
-    for recipe in orders.recipes:
-        if (recipe.branch, recipe.version) == (branch, version) and (
-            recipe.from_round <= round_ < recipe.until_round
-        ):
-            return recipe
-    return None
 
 
 def _seats(roll: int) -> list[int]:

@@ -16,9 +16,9 @@ import numpy as np
 
 from fieldsum.engine.area.attendance import Attendance
 from fieldsum.engine.area.coverage import Coverage
-from fieldsum.engine.area.decoding import crowded_branches, strange_branches
 from fieldsum.engine.area.ledger import Ledger
 from fieldsum.engine.area.model import AreaModel, RoundView
+from fieldsum.engine.area.symptoms import crowded_branches, strange_branches
 from fieldsum.engine.catalog import Catalog, Entry
 from fieldsum.engine.containment import contained
 from fieldsum.engine.mail import Letter, Report, Verdict

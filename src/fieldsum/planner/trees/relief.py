@@ -61,9 +61,8 @@ class _Search:
         self._options = np.flatnonzero(is_inner & (links.excess <= MOVE_EXCESS))
         roots, branch = np.unique(root[:-1], return_inverse=True)
         spread = np.sqrt(self._probes[:, roots]).sum(axis=0).clip(1)
-        self._growth = np.r_[
-            (BAD_DAY * terrain.branch_bytes(branch, len(roots)) / spread)[branch], 0
-        ]
+        growth = BAD_DAY * terrain.branch_bytes(branch, len(roots)) / spread
+        self._growth = np.r_[growth[branch], 0]
 
     def make_best_moves(self) -> bool:
         self._price()

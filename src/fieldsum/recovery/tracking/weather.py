@@ -76,6 +76,7 @@ def _interpolate(xy: Floats, seen: Shifts, spacing_m: float) -> Weather:
     disagreement = (flat * ((shift - change[:, None]) ** 2 - unsure)).sum(axis=1)
     noise = (weight**2 * unsure).sum(axis=1)
     variance = np.maximum(disagreement, 0) + noise + change**2 / count**2
+    # The two middle values add up to twice the median, and are quicker to find.
     middle = np.sort(np.abs(shift), axis=1)[:, [(count - 1) // 2, count // 2]]
     widespread = middle.sum(axis=1) + 2 * LONE_SIGMAS * np.sqrt(noise)
     return Weather(change, variance, np.maximum(np.abs(change) - widespread, 0), roughness)
