@@ -94,7 +94,7 @@ All were on one 32-core machine that other work kept at a load of 15 to 55.
 | E, seeds 1 to 4, `--faults 28` | 6e63c37 | 112 | **Failed on one cancellation.** It came 0.65 s before the site's clock started, and the query was still answered in round 0. The system was fixed, and the check left alone |
 | F, the same | ce10479 | 112 | **Passed all 18 checks**, over 85,080 requests, 6,287 subscriptions and 34,347 revisions. The worst delay after a single failure was 8.5 s |
 | G, seed 2 | 342700f | 40 | Passed all 18, with barriers that write nothing. The worst delay after a single failure was 8.8 s |
-| H, seed 1 | 2320c69 | 40 | Passed all 18, **with little to spare**: answers were 13.9 s late after one member was cut off. The answers had a leader again in 7 s, but the stream of checkpoints took 14 s to elect one, and that of fields 25 s. A worker waits for its writes to both, though they can be recomputed |
+| H, seed 1 | 2320c69 | 40 | Passed all 18, **with little to spare**: answers were 13.9 s late after one member was cut off. The answers had a leader again in 7 s, but the stream of checkpoints took 14 s to elect one, and that of fields 25 s. A worker waited for its writes to both, though they can be recomputed. It now makes them in the background |
 
 Runs A, C, E and F together are 496 faults in which no query or answer was lost or changed. `make chaos SEEDS="1 2 3 4"` repeats
 run C, in a quarter of an hour on about nine cores. `python -m chaos 1 2 3 4 --faults 28` takes ten minutes.

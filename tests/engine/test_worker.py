@@ -101,6 +101,24 @@ async def test_two_workers_merge_the_query_that_spans_their_areas(live):
     assert snapshot.last_heard_round.max() == snapshot.base_heard_round == 3
 
 
+async def test_answers_do_not_wait_for_snapshots_which_follow_when_they_can(live, monkeypatch):
+    leader_is_back = asyncio.Event()
+
+    async def save_slowly(*arguments):
+        await leader_is_back.wait()
+        await archive.save_snapshot(*arguments)
+
+    monkeypatch.setattr(runner, "save_snapshot", save_slowly)
+    areas = live.recording.plan.areas
+    async with live.worker():
+        await live.play(range(5))
+        assert await live.store.checkpoints.get(str(live.recording.west)) is None
+        leader_is_back.set()
+        while await newest_rounds(live.store, areas) != dict.fromkeys(areas, 4):
+            await asyncio.sleep(POLL_S)
+    assert len(await read_snapshots(live.store, areas, 0)) == len(areas)
+
+
 async def test_a_worker_takes_over_the_areas_of_one_that_has_gone(live):
     async with live.worker(0, of=2):
         async with live.worker(1, of=2):

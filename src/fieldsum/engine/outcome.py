@@ -11,7 +11,7 @@ from fieldsum.recovery.equations import Equations
 
 @dataclass(slots=True)
 class Outcome:
-    """All of it must be in the store before the next step, or the engine must be thrown away."""
+    """Answers, letters and orders must be stored before the next step, or the engine dropped."""
 
     answers: list[Answer] = field(default_factory=list)
     """Publish each unless its revision exists, then tell the engine which one stands."""

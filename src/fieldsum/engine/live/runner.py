@@ -15,6 +15,7 @@ from fieldsum.clock import Clock
 from fieldsum.engine.containment import contained
 from fieldsum.engine.core import Engine
 from fieldsum.engine.live.archive import MODEL_ROUNDS, save_model, save_snapshot
+from fieldsum.engine.live.backlog import Backlog
 from fieldsum.engine.live.desk import Desk
 from fieldsum.engine.mail import decode_letter, encode_letter
 from fieldsum.engine.outcome import Outcome
@@ -41,6 +42,7 @@ class Runner:
         self._store, self._clock, self._desk, self._area = store, clock, desk, area
         self._inputs: deque[Callable[[], None]] = deque()
         self._woken = asyncio.Event()
+        self._backlog = Backlog()
         self._caught_up_s = 0.0
         self._orders = Orders(area)
         self._engine: Engine
@@ -53,6 +55,7 @@ class Runner:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._follow_deliveries())
             tasks.create_task(self._follow_mail())
+            tasks.create_task(self._backlog.run())
             while True:
                 self._woken.clear()
                 turn = await self._desk.think(self._take_turn)
@@ -149,10 +152,10 @@ class Runner:
         store = self._store
         writes: list[Awaitable[None]] = [self._publish(answer) for answer in outcome.answers]
         writes += [store.mail.post(m.to, m.round, encode_letter(m)) for m in outcome.letters]
+        await asyncio.gather(*writes)
         if snapshot := outcome.snapshot:
             is_newest = snapshot.round == self._engine.next_round - 1
-            writes.append(save_snapshot(store, snapshot, is_newest))
-        await asyncio.gather(*writes)
+            await self._backlog.add(partial(save_snapshot, store, snapshot, is_newest))
         if outcome.orders:
             await store.orders.replace(self._orders, outcome.orders)
             self._orders = outcome.orders
@@ -165,12 +168,16 @@ class Runner:
         self._inputs.append(partial(self._engine.settle, answer, standing))
 
     async def _save_checkpoint(self) -> None:
-        engine, think = self._engine, self._desk.think
+        engine, store, think = self._engine, self._store, self._desk.think
         if not engine.needs_checkpoint:
             return
         if engine.next_round // MODEL_ROUNDS > engine.checkpoint_round // MODEL_ROUNDS:
-            await save_model(self._store, self._area, engine.next_round, await think(engine.model))
-        await self._store.checkpoints.put(str(self._area), await think(engine.checkpoint))
+            model = await think(engine.model)
+            await self._backlog.add(
+                partial(save_model, store, self._area, engine.next_round, model)
+            )
+        checkpoint = await think(engine.checkpoint)
+        await self._backlog.add(partial(store.checkpoints.put, str(self._area), checkpoint))
 
     async def _nap(self, until_s: float) -> None:
         with suppress(TimeoutError):
