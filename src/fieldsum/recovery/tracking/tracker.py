@@ -17,7 +17,7 @@ from typing import NamedTuple, Self
 
 import numpy as np
 
-from fieldsum.recovery.arrays import Floats, Ints
+from fieldsum.recovery.arrays import Flags, Floats, Ints
 from fieldsum.recovery.estimate import Estimate
 from fieldsum.recovery.probes import Probes
 from fieldsum.recovery.rows import Rows
@@ -38,6 +38,8 @@ STRUCK_CHECKS = 3
 BYSTANDER_SPREADS = 0.5
 """The most doubt that a first surprise casts on the block's silent sensors, which were not in it.
 See journal/a-map-of-many-cells.md."""
+LASTING_JUMP_SPANS = 0.3
+"""A lasting change that single sensors would have to jump further than this to make is shared."""
 STRANGER_SPREADS = 2.0
 """However long a sensor is silent, it is no more of a mystery than this."""
 
@@ -134,11 +136,11 @@ class Tracker:
 
     def _checked(self, sums: Rows, novelty: Floats, spread: float) -> tuple[Self, Belief, Floats]:
         """After its check; with a belief about the readings, and a factor on each sigma."""
-        belief, habits = self.belief, self.habits
-        findings = check(belief.loosened(habits.noise).against(sums), sums.heard, novelty)
+        habits = self.habits
+        findings = check(self.belief.loosened(habits.noise).against(sums), sums.heard, novelty)
         # A first surprise may be one probe's spike, gone next round. A second is a real change.
         lasting = np.where(self.suspect > 0, findings.missing, 0)
-        belief = belief.loosened(lasting)
+        belief = self._changed_for_good(lasting, sums.heard)
         most = np.where(sums.heard, np.inf, (BYSTANDER_SPREADS * spread) ** 2)
         passing = np.minimum(findings.missing - lasting, most)
         passing += habits.spikes(spread).unnoticed(belief)
@@ -152,6 +154,14 @@ class Tracker:
             habits = habits.with_jumps(jumps, int(sums.heard.sum()))
         rescale = np.sqrt(findings.factors(factor))[belief.blocks.block]
         return replace(self, belief=belief, habits=habits, suspect=suspect), readings, rescale
+
+    def _changed_for_good(self, missing: Floats, heard: Flags) -> Belief:
+        """Jumps of J that lift n sensors' mean by u leave a variance of u J. `missing` is n u u."""
+        blocks = self.belief.blocks
+        count = blocks.total(1.0 * heard).clip(1)[blocks.block]
+        jump = LASTING_JUMP_SPANS * self.probes.scale.span
+        own = np.minimum(missing, np.sqrt(missing / count) * jump)
+        return self.belief.loosened(own, blocks.outer(np.sqrt((missing - own) / count)))
 
     def _estimate(
         self,
