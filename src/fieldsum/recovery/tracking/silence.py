@@ -34,7 +34,8 @@ ALARM_FROM, ALARM_FULL = 1.5, 2.5
 """How unlikely, in powers of ten, it must be that chance put so many losses after a surprise."""
 FAILURE_MEMORY = 0.05
 BROKEN_CHANCE = 0.02
-"""That a probe has failed for good, before its run of failures is weighed against luck."""
+"""That a probe has failed for good, before its run of failures is weighed against luck.
+Also that such a probe comes back, in each round in which its sensor is not heard."""
 
 
 class RollCall(NamedTuple):
@@ -98,7 +99,8 @@ class Silence:
         """The chance that each probe gave a reading, or would have."""
         by_luck = max(self.failure_rate, BROKEN_CHANCE) ** self.failures
         works = by_luck / (by_luck + BROKEN_CHANCE * (self.failures > 0))
-        untried = works * (1 - self.failure_rate)
+        mended = np.minimum(BROKEN_CHANCE * self.rounds, 0.5)
+        untried = np.maximum(works, mended) * (1 - self.failure_rate)
         return np.where(roll.heard | roll.failed, roll.heard, untried)
 
     @property
