@@ -16,6 +16,9 @@ from fieldsum.errors import FieldsumError
 
 BACKLOG = 50_000
 """Messages held for a neighbour that is not reading. Later ones are dropped."""
+REDIAL_MS = 10_000
+"""Left alone, TCP takes minutes to notice that a neighbour was cut off. ZeroMQ's heartbeats would
+notice, but can abort a host that was paused: see journal/a-thousand-machines.md."""
 LARGEST_MESSAGE = 2**20
 TAG_BYTES = 8
 
@@ -56,8 +59,7 @@ class Post:
     def _connect(self, address: Address) -> zmq.Socket[bytes]:
         outbox: zmq.Socket[bytes] = self._context.socket(zmq.PUSH)
         outbox.sndhwm = BACKLOG
-        # Without heartbeats, TCP would take minutes to notice that a neighbour was cut off.
-        outbox.heartbeat_ivl, outbox.heartbeat_timeout = 2000, 10_000
+        outbox.tcp_maxrt = REDIAL_MS
         outbox.connect(f"tcp://{address}")
         return outbox
 
