@@ -84,12 +84,13 @@ class Motion:
         # Errors from one gain add up, so their variance grows as the square of the whole run.
         own += GAIN_SIGMA**2 * (change**2 + 2 * np.abs(change * self.run))
         # If a few sensors jump by J and lift the mean by u, the variance among them all is u * J.
-        own += weather.local * JUMP_SPREADS * spread
+        alone = beyond(VOUCH_SPACINGS, remote)
+        own += weather.local * JUMP_SPREADS * spread * (1 - alone)
         stir = Stir(
             change,
             (1 - PATCHY_SHARE) * own,
             weather.variance + PATCHY_SHARE * own,
-            weather.variance * beyond(VOUCH_SPACINGS, remote),
+            weather.variance * alone,
         )
         kept = np.exp(-np.abs(change) / (GAIN_LIFE_SPREADS * spread) - rounds / GAIN_LIFE_ROUNDS)
         # Weather that went on for long would have reached any heard probe that is near.
