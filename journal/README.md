@@ -37,6 +37,8 @@ and are not in this repository. `fieldsum example` writes worlds of our own in t
 - [What the literature offers on sparse projections and recovery](what-the-literature-offers.md)
 - [Recovering the field](recovering-the-field.md)
 - [Bounds that hold, and are still worth having](bounds-that-hold.md)
+- [A map of many cells](a-map-of-many-cells.md)
+- [The long silent](the-long-silent.md)
 - [How many sums](how-many-sums.md)
 
 ## The engine

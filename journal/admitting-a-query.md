@@ -47,6 +47,6 @@ until the loser's client gives up on it and turns to the next server.
 The engine calls a query strained when a bound passes 0.75 of its `max_error`. The forecast used 0.5, which
 looked like a slip, and we meant to make it 0.75. A replay of `storm` (seed 1) said otherwise. One strained
 round earns a query its extra sums, and over 40 queries the widest bound of the day was 1.56 times the
-forecast's at the median (0.8 to 3.1 for the middle 80%). So both now use `STRAINED_SHARE`, and the forecast
+forecast's at the median (0.8 to 3.1 for the middle 80%). So both now use `straining_bound`, and the forecast
 names its 1.5. Its verdicts are unchanged. It is rough: it flagged a query that was never strained, and missed
 the map, which was.

@@ -36,7 +36,8 @@ full replays this took the storm's error from 1.9 to 1.08 and the radar storm's 
 gave one order, and the storm about one for each branch. The median is used because dead sensors'
 bounds grow without more sums being any help. These three constants were not swept.
 
-A query earns cuts when the bound on its *contributors* passes 75% of its `max_error`. With the
+A query earns cuts when the bound on its *contributors* passes 75% of its `max_error`, or
+less for [a large map](a-map-of-many-cells.md). With the
 region's bound, at 50%, one lost trunk would have ordered cuts on every branch under the map.
 
 ## Rounding

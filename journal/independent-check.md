@@ -78,10 +78,12 @@ The live check passed all 34 of its tests at 9e80b6e, whose figures are above, a
 | a quarter of probes fail, and half are unheard | counts ran 6 to 13 high, as if every unheard probe worked |
 | only the dead are soaked | 80% held. Nothing heard gives a sign; this limit is in docs/why-the-bounds-hold.md |
 
-**Not mended at 8846620**, where only the first of these had gone.
+**Partly mended** since: see [the long silent](the-long-silent.md). The cloudburst and the soaked dead remain,
+and a breach in its first rounds.
 
 **B. A log-normal channel, such as a river's flow, breaks the contributors' bound too.** A box that
-cuts a zone with one huge reading held in 71% of rounds in one draw, and 67% in another. **Not mended at 8846620.**
+cuts a zone with one huge reading held in 71% of rounds in one draw, and 67% in another. Both
+draws held at 57f9def, but **nothing was aimed at this,** and others may not.
 
 **C. One wrong time at a base silenced its area for good.** The modem's port took datagrams from
 anyone. One that named round 1,000 made the base close that round, after which the engine closed every
