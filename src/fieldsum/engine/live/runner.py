@@ -15,8 +15,8 @@ from fieldsum.clock import Clock
 from fieldsum.engine.containment import contained
 from fieldsum.engine.core import Engine
 from fieldsum.engine.live.archive import MODEL_ROUNDS, save_model, save_snapshot
-from fieldsum.engine.live.backlog import Backlog
 from fieldsum.engine.live.desk import Desk
+from fieldsum.engine.live.write_behind import WriteBehind
 from fieldsum.engine.mail import decode_letter, encode_letter
 from fieldsum.engine.outcome import Outcome
 from fieldsum.protocol.backhaul import Orders
@@ -42,7 +42,7 @@ class Runner:
         self._store, self._clock, self._desk, self._area = store, clock, desk, area
         self._inputs: deque[Callable[[], None]] = deque()
         self._woken = asyncio.Event()
-        self._backlog = Backlog()
+        self._later = WriteBehind()
         self._caught_up_s = 0.0
         self._orders = Orders(area)
         self._engine: Engine
@@ -55,7 +55,7 @@ class Runner:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._follow_deliveries())
             tasks.create_task(self._follow_mail())
-            tasks.create_task(self._backlog.run())
+            tasks.create_task(self._later.run())
             while True:
                 self._woken.clear()
                 turn = await self._desk.think(self._take_turn)
@@ -155,7 +155,7 @@ class Runner:
         await asyncio.gather(*writes)
         if snapshot := outcome.snapshot:
             is_newest = snapshot.round == self._engine.next_round - 1
-            await self._backlog.add(partial(save_snapshot, store, snapshot, is_newest))
+            await self._later.add(partial(save_snapshot, store, snapshot, is_newest))
         if outcome.orders:
             await store.orders.replace(self._orders, outcome.orders)
             self._orders = outcome.orders
@@ -173,11 +173,9 @@ class Runner:
             return
         if engine.next_round // MODEL_ROUNDS > engine.checkpoint_round // MODEL_ROUNDS:
             model = await think(engine.model)
-            await self._backlog.add(
-                partial(save_model, store, self._area, engine.next_round, model)
-            )
+            await self._later.add(partial(save_model, store, self._area, engine.next_round, model))
         checkpoint = await think(engine.checkpoint)
-        await self._backlog.add(partial(store.checkpoints.put, str(self._area), checkpoint))
+        await self._later.add(partial(store.checkpoints.put, str(self._area), checkpoint))
 
     async def _nap(self, until_s: float) -> None:
         with suppress(TimeoutError):

@@ -156,7 +156,10 @@ class Tracker:
         return replace(self, belief=belief, habits=habits, suspect=suspect), readings, rescale
 
     def _changed_for_good(self, missing: Floats, heard: Flags) -> Belief:
-        """Jumps of J that lift n sensors' mean by u leave a variance of u J. `missing` is n u u."""
+        """With the `missing` variance: each sensor's own, up to what jumps explain, then shared.
+
+        A block of n whose mean has moved by u is missing n u². Jumps of size J explain u J of that.
+        """
         blocks = self.belief.blocks
         count = blocks.total(1.0 * heard).clip(1)[blocks.block]
         jump = LASTING_JUMP_SPANS * self.probes.scale.span

@@ -21,13 +21,15 @@ Write = Callable[[], Awaitable[object]]
 log = structlog.get_logger()
 
 
-class Backlog:
+class WriteBehind:
     def __init__(self) -> None:
         self._waiting: asyncio.Queue[Write] = asyncio.Queue(MOST_WAITING)
 
     async def add(self, write: Write) -> None:
         try:
-            await asyncio.wait_for(self._waiting.put(write), PATIENCE_S)
+            # Not `wait_for`, which in Python 3.11 can swallow a cancellation.
+            async with asyncio.timeout(PATIENCE_S):
+                await self._waiting.put(write)
         except TimeoutError:
             log.warning("the store is behind, so a snapshot or checkpoint is left out")
 
