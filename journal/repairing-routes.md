@@ -63,5 +63,10 @@ useful answers rose from 21% to 67%, and 95% were heard again 16 rounds on.
 ## Not solved
 
 - A base that hears a little, but not enough, keeps its area.
+- **An adopter picks a slot without regard to others on its child's frequency.** On `faults`, seed 7,
+  an orphan was moved one tick, on to the slot of the next branch's trunk. The two collided for the
+  rest of the day, each branch was lost in half of the rounds, and only 57% of counts were useful
+  (71% and 84% on two earlier commits). A shifted sensor that is often missed should ask for another
+  slot. This was found too late to build.
 - Each area has one refuge, and a host takes one guest at a time.
 - Repairs accumulate. Nothing replans a whole tree by radio, or balances it by remaining charge.
