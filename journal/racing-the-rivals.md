@@ -1,6 +1,6 @@
 # Racing the rivals
 
-The aim was 1.5 times the battery life of the best rival that is as useful. We have 0.6 to 0.8 times.
+The aim was 1.5 times the battery life of the best rival that is as useful. We have 0.7 to 0.95 times.
 docs/peers.md has the rules, and docs/peers/results.md the figures.
 
 ## One link layer for all
@@ -68,6 +68,11 @@ and the widths of the low bits are first guesses, and might be bettered.
 
 fieldsum's own rows moved during the work. At 30% loss and 40 queries, f639a06 lasted 8.5 years and
 was 94.3% useful; 6329862, which sends more, lasts 6.8 and is 99.7% useful.
+
+[Levelling the trees](levelling-the-trees.md) and [cheaper orders](the-cost-of-an-order.md) added 17 to
+38% on five courses, and nothing at 20% loss and 40 queries. That course now gives 13.3 years with the
+true survey and perfect crystals, so its first battery is probably at a repair; we did not look. The
+rivals were not run again on the levelled trees, which might help them too.
 
 ## How far to trust it
 
