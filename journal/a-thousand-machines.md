@@ -38,3 +38,14 @@ CPU-minutes in the first five minutes, and an engine worker 0.9 GB before its fi
 
 Two things had to change to get there. A host keeps the plan on its own disk, since 969 of them
 fetching 96 MB from one store would be 93 GB. And each is given only the links that touch its patch.
+
+## Again, on later code
+
+**A paused host died as it woke,** on ten machines at f9334ab, on an assertion inside ZeroMQ. Its
+neighbours had filled its inbox and hung up, and it then tried to answer a heartbeat from the backlog
+([libzmq 4364](https://github.com/zeromq/libzmq/issues/4364) reports the same assertion). It was
+restarted and no answer was wrong, but its sensors lost their memory and a round's log. An inbox
+without a limit should avoid it, but would let a stranger fill the memory. We dropped the heartbeats
+for TCP's own limit on unacknowledged data. `tests/sim/test_post.py` failed three times of three before
+that. With the same faults afterwards the host woke and caught up, and one that had been cut off
+rejoined within 6 s of the healing, as before.

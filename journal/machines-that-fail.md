@@ -41,6 +41,36 @@ stops it, and says that the disk is full until there is room.
 **A fast clock on a worker refuses rounds that have not happened yet.** They are honest refusals and
 are revised when the sums come, but revision 1 is spent. It was [mended later](whose-clock-to-believe.md).
 
+## Again, after reads stopped writing
+
+Since those runs, [a read writes no barrier](reading-the-latest-from-any-member.md), and workers
+[take the time from the members](whose-clock-to-believe.md). Someone who wrote neither those nor the
+checker repeated the 11 faults, on two-core machines and the `storm` example. Their order and lengths
+were rebuilt from the earlier logs, so the moments differ a little. The second run was for a change
+that came meanwhile: checkpoints are now written in the background.
+
+| the longest pause in writes | f9334ab | 0de725c |
+| --- | --- | --- |
+| a machine cut off from all, for 25 s | 4.1 s | under 3 s, and 7.2 s at the healing |
+| a member cut off from its fellows | 5.6 s | under 3 s, and 6.2 s at the healing |
+| a machine that hears but is not heard | under 3 s, and 7.2 s at the healing | 5.9 s |
+| power lost on one (twice) | under 3 s, 5.4 s | 7.7 s, under 3 s |
+| power lost on all three for 5 s (twice) | **15.1 s**, 11.9 s | 14.9 s, 13.6 s |
+| two clocks wrong by a simulated hour, each way | under 3 s | under 3 s |
+| a full disk | under 3 s | 7.3 s |
+| power lost on another, after that disk was cleared | 5.9 s | under 3 s |
+| the bases cut off for 25 s | none | none |
+| violations | 0 in 38,004 writes and 3,091 answers | 0 in 37,077 writes and 3,103 answers |
+
+When all three lost power, the gap between new answers was 20 to 23 s, against 14 s before. It depends
+on where in a round the loss falls, and we did not look for another cause.
+
+The clients cannot know the truth, so this time `fieldsum record` ran beside them, and its 62 rounds
+were checked as a replay's are, with nothing skipped. No promise was broken in either run. Every answer
+to the 40 standing queries was within its bounds, and the busiest sensor sent 2.1 times the median.
+The slowest first revision came 0.9 of a round after its round ended, of the two allowed. Those queries
+were refused only in the two rounds when the bases were cut off: the wrong clocks cost none.
+
 ## One failure at a time, on loopback
 
 `python -m benchmarks.store.failover`: six clients each write to and read from every stream, and the
