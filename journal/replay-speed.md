@@ -84,3 +84,27 @@ the second row's answers are unchecked. The first turn fell in a slow spell, and
 more replays beside it. They are our worst figures: the day took 213 CPU-s and 0.45 GB (403 not
 compiled), all 36 rounds of `regional` 578 CPU-s and 2.3 GB, and 36 of `storm`, two minutes in,
 71.9. That is 14.0 times the first `storm` run and 8.0 times the second. No promise was broken.
+
+Then against 9e80b6e, where the second pass began. The referee found no promise broken in any run.
+The protocol and the planner changed between the two as well: planning 6,000 sensors went from 2.3
+to about 7 s when the trees were levelled, which is why the short runs gained nothing.
+
+| replay | 9e80b6e | 02d5040 |
+| --- | --- | --- |
+| the `storm` day | 173.0, 180.4, 178.8 | 153.1, 154.6, 142.3 |
+| its memory, GB | 0.46, 0.45, 0.45 | 0.47, 0.46, 0.46 |
+| 8 rounds of `storm`, twice a turn | 17.1, 16.1, 16.2, 18.2, 17.4, 17.7 | 19.3, 19.3, 19.7, 17.1, 20.1, 17.0 |
+| 8 rounds of `regional` | 203.7, 215.2, 217.6 | 211.5, 205.5, 192.1 |
+| all 36 of `regional`, once | not run | 541.8, in 497 s and 2.3 GB |
+| 36 of `storm`, twelve times beside it | not run | 40.6 to 47.0; mean 43.5 |
+
+`make bench` in a fresh clone of 9e79ebd, on a busy machine and our own examples, took 18 minutes.
+The day cost 124 CPU-s; 24 rounds of 60,000 sensors cost 442, between runs of 6,000 that cost 47 and
+33. On four cores the 60,000 gave the same record in 256 s rather than 386, for 561 CPU-s.
+
+## Where it stands
+
+The day is inside its 180 CPU-s by about a sixth, if it is compiled beforehand. It was over, at 213,
+in one slow spell before the last change. **The twelve times is missed, at 12.5** (11.5 to 13.3,
+against each of the twelve short runs), after huge pages, patches in turn and prefetching. What is
+left is probably the cache, but this machine has no counters to show it.
