@@ -57,5 +57,9 @@ Not counting the largest jumps as spikes changed nothing, and was dropped.
 
 ## The result
 
+`scorecard.py scale` at b2040b2, on five seeds never used before (21 to 25): .96, 1.00, 1.00, 1.00 and
+.92, with every target met. The seeds 101 to 103 give .96, .96 and 1.00. In two of these runs one `ok`
+answer in 9,000 was wrong, where 45 may be.
+
 What still fails is a branch lost in the very round in which the front reaches it. Such a cell's error
 has been 2.3, so its bound of 4 is earned. That is the radio's luck, and **some seeds will still miss.**

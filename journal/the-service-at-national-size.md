@@ -37,7 +37,15 @@ about 37 CPU-s in the engine, 29 in the store, 26 in the bases and 5 in the API.
 
 One 6,000-sensor round (`python -m benchmarks.engine_round`, 72 rounds with a storm, three runs) takes
 a median of 0.18 to 0.21 CPU-s and a mean of 0.25 to 0.26, with steering, revisions and checkpoints.
-**The worst round takes 0.93 to 0.95 s,** over the 0.5 s target. That round has not been profiled.
+The worst took 0.93 to 0.95 s, against a target of 0.5, but **that was the benchmark's fault.** It timed
+the engine inside a replay, and Python's collector spent 0.6 to 0.9 s at a time walking through the
+simulator's sensors. A worker has none. Given the same calls once the simulator is gone, the engine's
+median is 0.10 s, its mean 0.11 and **its worst round 0.21** (0.30 on the reference `faults`).
+
+The profile is flat: a third is the filter, a fifth decoding, and a quarter the answers. We trimmed six
+small things, with the same answers to the byte. Four alternate pairs of runs, on a busy machine, gave means
+of 0.131 to 0.100, 0.154 to 0.132, 0.113 to 0.108 and 0.112 to 0.158, so the gain is within the noise.
+Decoding by arrays would save more, but would need a second copy of `terms`, and was not built.
 
 Overload was tried by confining everything to 4 busy cores, with 4 workers and 50 s rounds, on another
 600,000-sensor site. The 200 bases starting at once made the store time out, and areas restarted 112
