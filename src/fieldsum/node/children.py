@@ -97,17 +97,22 @@ class Children:
         elif self._is_called(child, round_ + 1):
             child.owed = self._copies(child)
 
-    def adopt(self, frame: Frame, knock: Knock, latest_slot: int, room: int) -> None:
-        """Take the child, if there is room and a slot for it. Its notice is the answer."""
+    def adopt(
+        self, frame: Frame, knock: Knock, latest_slot: int, room: int, near: Iterable[Place] = ()
+    ) -> None:
+        """Take the child, if there is room and a slot for it. Its notice is the answer.
+
+        It is kept off the slots of those `near`, with which it could collide at every attempt.
+        """
         node = frame.sender
         others = [child for child in self if child.node != node and child.silent < ABSENT]
         taken = {child.slot % self.period for child in others}
         if self.slot is not None:
             taken.add(self.slot % self.period)
         slots = range(min(knock.slot, latest_slot), knock.earliest_slot - 1, -1)
-        slot = next(
-            (slot for slot in slots[: self.period] if slot % self.period not in taken), None
-        )
+        free = [slot for slot in slots[: self.period] if slot % self.period not in taken]
+        rivals = {p.slot for p in near if p.frequency == knock.frequency and p.node != node}
+        slot = min(free, key=rivals.__contains__, default=None)
         if slot is not None and len(others) < room:
             planned = node in self.by_node and self.by_node[node].planned
             child = Child(

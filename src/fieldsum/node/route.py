@@ -53,7 +53,8 @@ class Route:
         if knock.move.tree != self._voice.move.tree:
             self.children.tell_move(frame.sender, knock.frequency, frame.reply_tick())
         elif not self._voice.flags & frames.ADRIFT and frame.sender != self.uplink.parent_node:
-            self.children.adopt(frame, knock, self.uplink.slot - LEAST_GAP, MAX_CHILDREN)
+            latest_slot = self.uplink.slot - LEAST_GAP
+            self.children.adopt(frame, knock, latest_slot, MAX_CHILDREN, self.part.landmarks)
 
     def hear_notice(self, frame: Frame, round_: int) -> None:
         notice = read_notice(frame, self._voice.air)

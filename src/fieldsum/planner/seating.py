@@ -89,12 +89,7 @@ class Seating:
                 for child in shape.children(row)
             },
             neighbours=tuple(self._places[other] for other in near[:MAX_NEIGHBOURS]),
-            landmarks=tuple(
-                other
-                for frequency in dict.fromkeys((busiest, place.frequency))
-                for other in audible
-                if other.frequency == frequency
-            ),
+            landmarks=tuple(sorted(audible, key=lambda other: other.frequency != busiest)),
             hears_base=above == BASE or tree.base in good,
             zones=tuple(zones[place.seat] for zones in branch.zones),
             completes=frozenset(self._completes.get(row, ())),

@@ -111,7 +111,7 @@ class Part:
     neighbours: tuple[Place, ...]
     """Sensors of this tree that could stand in as its parent, best first."""
     landmarks: tuple[Place, ...]
-    """Neighbours that give the time after a restart: on the likeliest frequency, then its own."""
+    """All that it can hear. The first is on the likeliest frequency for finding the time."""
     hears_base: bool
     zones: tuple[Zone | None, ...]
     """By channel. None where it has no such probe."""
