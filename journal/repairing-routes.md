@@ -60,13 +60,17 @@ could have counted readings instead, but could not then tell when to move back. 
 no frame at all, even one meant for another, does not close the round. With one base jammed for good,
 useful answers rose from 21% to 67%, and 95% were heard again 16 rounds on.
 
+## A repair that collides
+
+On `faults`, seed 7, an orphan was moved one tick, on to the slot of the next branch's trunk. The two
+collided for the rest of the day, and only 57% of counts were useful. Keeping the slot clear of the
+adopter's dozen stand-in parents changed nothing on six seeds: that list favours later slots, and the
+rival was not on it. Keeping it clear of all that the adopter hears gave 84%, and left four other
+seeds as they were.
+
 ## Not solved
 
 - A base that hears a little, but not enough, keeps its area.
-- **An adopter picks a slot without regard to others on its child's frequency.** On `faults`, seed 7,
-  an orphan was moved one tick, on to the slot of the next branch's trunk. The two collided for the
-  rest of the day, each branch was lost in half of the rounds, and only 57% of counts were useful
-  (71% and 84% on two earlier commits). A shifted sensor that is often missed should ask for another
-  slot. This was found too late to build.
+- A moved slot can still collide with one that the adopter cannot hear, and then does so for good.
 - Each area has one refuge, and a host takes one guest at a time.
 - Repairs accumulate. Nothing replans a whole tree by radio, or balances it by remaining charge.
