@@ -41,6 +41,47 @@ fetching 96 MB from one store would be 93 GB. And each is given only the links t
 
 ## Again, on later code
 
+The simulator, the bases' modem link and the store's reads have all changed since, so someone who wrote
+none of them repeated the two smaller sizes, on the same kinds of machine. The largest was not repeated.
+Ten machines ran the `storm` example, and a hundred a regional workload. Processor shares are from
+each machine's own counters, and include the tunnels that carried its traffic.
+
+| machines | 10 | 10 | 100 |
+| --- | --- | --- | --- |
+| commit | f9334ab | 0de725c | dfefc48 |
+| rounds recorded, and real seconds a round, as paced | 24, 12 | 24, 12 | 20, 15 |
+| hosts killed (and restarted), paused, cut off | 1 (1), 1, 1 | 1 (1), 1, 1 | 2 (1), 1, 5 |
+| workers killed and restarted | 0 | 0 | 1 |
+| the field's worst lag in rounds 0 to 3, real seconds | 5.7 | 4.7 | 5.4 |
+| and among the faults, for the median host | 5.1 | 5.0 | 6.0 |
+| CPU-s a settled round: median host, busiest | 1.0, 1.4 | 1.1, 1.5 | 0.7, 1.5 |
+| busiest machine's processor: over the run, in its worst round | 24%, 43% | 28%, 37% | 25%, 37% |
+| answers | 1,111 | 1,070 | 7,790 |
+| within their bounds | 100% | 100% | 100% |
+| `ok` answers within their region's bound | 100% | 100% | 99.97% |
+| useful, from round 6 on | 85% | 87% | 97% |
+| and of the maps and the counts | 72%, 17% | 78%, 39% | 50%, 79% |
+| busiest sensor over the median | 2.4 | 2.1 | 2.5 |
+| readings in a sum whose radio log was lost | 1,232 of 123,116 | 634 of 123,924 | 569 of 1,097,257 |
+| promises broken, apart from that gap | 0 | 0 | 0 |
+
+The gap is the one above. Taken as it stands, each record fails two checks: that a sum holds only
+readings that were taken, and that contributors were heard (24, 12 and 15 answers). We skipped those
+two for the sensors and rounds with no log, and no others. What those sensors sent in those rounds is
+also missing from the count of messages.
+
+The border exchanges still give way first. On 100 machines the whole field was 5.4 s behind in rounds
+2 and 3, while the busiest processor was two thirds idle, and the store's over nine tenths. Only a
+restarting worker was ever busier, at 44% for a round. The lag was 1 to 2 s once the sensors' clocks
+had settled. We did not search for the fastest pace. **Ten machines did worse than before:** seven or
+eight times the early lag, and twice the CPU. The workload and the machines may both differ from the
+first run's, and we have not separated their part from the code's.
+
+In each run one host that was cut off had a base. Answers about its area were refused for two or three
+rounds, and most were revised afterwards. The killed worker's areas were taken over within 4 s, and no
+answer was late. Every host that came back rejoined, though after the cut on 100 machines two took 16 s
+to reach all of their neighbours.
+
 **A paused host died as it woke,** on ten machines at f9334ab, on an assertion inside ZeroMQ. Its
 neighbours had filled its inbox and hung up, and it then tried to answer a heartbeat from the backlog
 ([libzmq 4364](https://github.com/zeromq/libzmq/issues/4364) reports the same assertion). It was
