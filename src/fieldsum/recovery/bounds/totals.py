@@ -50,12 +50,17 @@ def total_over(estimate: Estimate, sensors: Ints, cell: Ints, cells: int) -> Tot
     is_open = ~known & (presence > 0)
     spikes = estimate.spikes.chance * add_up(cell, is_open & ~estimate.heard[sensors], cells)
     failures = add_up(cell, is_open * (1 - presence), cells)
+    variance, sway = _doubt(estimate, sensors[is_open], cell[is_open], cells)
+    if estimate.lopsided:
+        misplaced = _misplaced(estimate, sensors[is_open], cell[is_open], cells)
+        variance = variance + estimate.lopsided * misplaced
     return Totals(
         np.bincount(cell, minlength=cells).astype(np.float64),
         add_up(cell, presence, cells),
         add_up(cell, presence * estimate.mean[sensors], cells),
         add_up(cell, presence * estimate.drift[sensors], cells),
-        *_doubt(estimate, sensors[is_open], cell[is_open], cells),
+        variance,
+        sway,
         spikes,
         failures,
         spikes * estimate.spikes.sigma**2,
@@ -81,6 +86,21 @@ def _doubt(estimate: Estimate, sensors: Ints, cell: Ints, cells: int) -> tuple[F
     variance -= sway**2
     sway = np.hypot(sway, _tilt(estimate, sensors, part, parts // cells))
     return add_up(parts % cells, variance, cells), add_up(parts % cells, sway, cells)
+
+
+def _misplaced(estimate: Estimate, sensors: Ints, cell: Ints, cells: int) -> Floats:
+    """A variance for where one sensor may hold most of a sum.
+
+    Two standard deviations put all of a cut piece on one side, or double a silent sensor.
+    """
+    pieces, low = estimate.pieces, estimate.scale.low
+    level, row = estimate.mean[sensors] - low, pieces.row_of[sensors]
+    is_cut = row >= 0
+    parts, part = np.unique((row * cells + cell)[is_cut], return_inverse=True)
+    inside = add_up(part, level[is_cut], len(parts))
+    whole = (pieces.value - low * pieces.size)[parts // cells]
+    cut = add_up(parts % cells, np.maximum(inside, whole - inside) ** 2, cells)
+    return (cut + add_up(cell, ~is_cut * level**2, cells)) / 4
 
 
 def _tilt(estimate: Estimate, sensors: Ints, part: Ints, block: Ints) -> Floats:
