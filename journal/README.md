@@ -39,6 +39,7 @@ and are not in this repository. `fieldsum example` writes worlds of our own in t
 - [Bounds that hold, and are still worth having](bounds-that-hold.md)
 - [A map of many cells](a-map-of-many-cells.md)
 - [The long silent](the-long-silent.md)
+- [A channel with a long tail](a-long-tail.md)
 - [How many sums](how-many-sums.md)
 
 ## The engine

@@ -44,4 +44,4 @@ Five of the 60 still break the region's bound, where seven did.
 - **A breach** takes some rounds to be recognised. In the worst two hours 86% of `ok` answers held.
 - **A log-normal channel,** in its first four rounds, when one huge reading has never been heard.
   The cases in which it broke the contributors' bound no longer do, but nothing was aimed at them, and
-  the network had changed too. Take that as luck.
+  the network had changed too. Take that as luck. [It was](a-long-tail.md).
