@@ -1,47 +1,64 @@
 # An independent check of every promise
 
-The system has been checked twice, each time without having written any of its code, and starting
+The system has been checked three times, each time without having written any of its code, and starting
 from the five promises, the README and docs/. The second check made its own list, and then went where
-the first and [the fault test](chaos.md) had not. Its sites come from a generator that is not ours, so
-they are not in the repository. Their records were judged by a program that imports none of fieldsum.
+the first and [the fault test](chaos.md) had not. The third repeated it after the last fixes, at dfefc48.
+The sites come from a generator that is not ours, so they are not in the repository. Their records were
+judged by a program that imports none of fieldsum.
+
+**At dfefc48, promises 2, 3 and 5 held in every run. Promises 1 and 4 do not hold on a channel with a
+very long tail (B), and the region's bound can fail where sensors are silent (A).**
 
 ## What is claimed, and how it stands
 
 *Live* is a cluster of three members and 500 sensors in a heavy storm. Sensors die, restart and are
 jammed, and ten faults kill, pause or wipe bases, workers, API servers and members, some two at once.
-Every request, reply and webhook call was recorded, and held against the true readings.
+Every request, reply and webhook call was recorded, and held against the true readings. Results are
+those of dfefc48.
 
 | claim | from | tried by | result |
 | --- | --- | --- | --- |
-| Bounds hold over the contributors | promise 1 | sites, draws, live | **broken on a log-normal channel** (B) |
-| The region's bound holds, `ok` or `degraded` | reading-an-answer | the same | **broken where many are long silent** (A) |
+| Bounds hold over the contributors | promise 1 | sites, draws, live | **broken on a log-normal channel** (B); held on all others |
+| The region's bound holds, `ok` or `degraded` | reading-an-answer | the same | **broken where sensors are silent** (A), and by B |
 | No reading is counted twice | promise 2 | every sum of every site, and of the live record | held |
 | Queries and answers survive, and never change | promise 3 | live; crashes and cuts of over a day | held |
-| A shortfall is marked within two rounds | promise 4 | sites, draws, live | held |
-| No sensor sends over three times the median | promise 5 | the same; 18 sites of mass restarts, with rounds of 60 to 3,600 s | held |
-| Totals, quantiles, extremes and `>=` are within their bounds | language | live, 2,356 bounds | held; the worst kind in 98.5% |
+| A shortfall is marked within two rounds | promise 4 | sites, draws, live | **broken in one draw** (B) |
+| No sensor sends over three times the median | promise 5 | the same; 49 sites aimed at it, with rounds of 60 to 3,600 s; the swarm | held, with no slack |
+| Totals, quantiles, extremes and `>=` are within their bounds | language | live, 2,440 bounds | held |
 | Basins, elevations and polygons with holes have the stated members | language | live | held |
-| `AT` and `BETWEEN` are within their bounds | language | live, 578 bounds | held |
-| A gauge's chance is honest, and one not named has under 1% | reading-an-answer | live, 14,827 chances | held; the middling ones are a little timid |
+| `AT` and `BETWEEN` are within their bounds | language | live, 619 bounds | held |
+| A gauge's chance is honest, and one not named has under 1% | reading-an-answer | live, 13,292 chances | held; the middling ones are a little timid |
 | The field is within its 95% bound | console | live | held, in 99% |
-| A revision has more contributors, or a better status | engine | live, 222 revisions | held |
+| A revision has more contributors, or a better status | engine | live, 341 revisions | held |
 | `FOR` and `EVERY` give just their rounds | language | live | held |
 | Alerts follow their rule, in order, at least once, signed | alerts | live, with the webhook down for two faults; limits were judged again from the feed | held |
 | No redirect is followed, and no secret is shown or logged | alerts | live | held |
-| An export holds published revisions | api | live, 304 CSV files | held |
+| An export holds published revisions | api | live, 313 CSV files; without faults, one each of NetCDF, GeoJSON and PI-XML | held |
 | `fieldsum watch` never gives up, skips or repeats | api | live | held |
 | Roles, an `id` every three seconds, and no 5xx but 503 | api | live; 64 hostile bodies on three routes | held |
-| Every saved query can be read and cancelled | api | odd names, channels and folders | broken (F); mended |
+| Every saved query can be read and cancelled | api | odd names, channels and folders | held; once broken (F) |
 | A backup runs live, and a restore keeps queries, answers and cursors | operations | live | held |
-| Answers are right after a restore | operations | a restore while the sensors run on | broken (D); mended |
+| Answers are right after a restore | operations | a restore while the sensors run on | held, 0 of 486 missed; once broken (D) |
 | `up` stops all its roles, even on `kill -9`, and resumes with no gap | operations | live | held |
-| `site check` forecasts what will be heard, and names bottlenecks | your-own-site | sites | false twice (E); the network was mended |
+| `site check` forecasts what will be heard, and names bottlenecks | your-own-site | sites, in the second check only | false twice (E); the network was mended |
 | Only the simulator knows the truth, and nothing is free | simulator | review, and a recount | held |
+| A record is the same bytes with any `--cores` | simulator | a site with 40 faults, on one core and two | held |
+| `EXPLAIN` saves nothing, `GROUP BY` saves all or none, and no name is used twice | api | a running site, without faults | held |
+| Every route needs a token; a large body gets 413, and a flood of writes 429 with `Retry-After` | api | the same; 27 routes | held |
+| Everything listens on loopback by default | operations | the same, with one member | held |
 
-Not tried by either check: the console, the ends of the retention periods, systemd, HTTPS, and
-replacing a member. Cursors, repeated saves, stale reads and bad disks are the fault test's.
+The third check found the list incomplete, and added the last four rows. Cursors, repeated saves, stale
+reads and bad disks are the fault test's. Power loss, a member's full disk and wrong clocks were tried
+[on real machines](machines-that-fail.md). **These claims have had no independent check,** whatever
+the project's own tests say of them:
 
-## The second check's sites
+- the console, systemd, HTTPS, and replacing a member at a new address;
+- the ends of the retention periods, a base's full disk, and a damaged store of one;
+- the API's other limits, and that a slow subscriber delays no one;
+- admission's verdicts, and that each is weighed with every query saved before it;
+- that a compiled simulator gives the same record, and the README's measured figures.
+
+## The sites
 
 127 sites of 5 to 800 sensors, and 227 random draws that mix their traits.
 
@@ -61,10 +78,23 @@ replacing a member. Cursors, repeated saves, stale reads and bad disks are the f
 | 8846620 | sites | 1 | 127 | 0; two are refused at the start | 4 | 0 |
 | 8846620 | the eight draws that had failed | 1 | 8 | 0 | 6 | 0 |
 | f6c453e | draws | 2 | 45 | 0 | 1 | 0 |
+| **dfefc48** | sites, the first check's 112 included | 3 | 239 | 0; three are refused at the start, rightly | 4 | 0 |
+| **dfefc48** | draws | 3 | 150 | 0 | 4 | 0 |
+| **dfefc48** | 107 more draws, all with a log-normal channel | 3 | 107 | 0 | 14 | 1, the fourth |
+| **dfefc48** | new sites aimed at the fifth promise | 3 | 31 | 0 | 0 | 0 |
+| 9e80b6e | the same 150 draws, to compare | 3 | 150 | 1 | 3 | 3, the fifth |
 
-The live check passed all 34 of its tests at 9e80b6e, whose figures are above, and again at 8846620 and f6c453e.
+The live check passed all 34 of its tests at 9e80b6e, 8846620, f6c453e and dfefc48. At dfefc48 these also
+passed: the 13 tests of odd names and requests, a stray datagram, both restores under running sensors,
+[the fault test](chaos.md) (run I), and `python -m tests.node.swarm 20001 22000`. No draw was dropped, no
+check was changed, and no failure was run again. The first check had already used seed 3 for 106 of the sites.
 
-## The second check's findings
+The 31 new sites have perfect links, so that the median is least, and a jammed district that spends all it
+may. To that they add restarts of the spent, a lost base, restarts every 20 to 1,300 s, or a time that is
+never found again. The busiest sensor reached exactly three times the median on six of them, and on 26 of
+the 389 sites and draws. The median is of the sensors that had power for the whole hour.
+
+## Findings
 
 **A. Sensors that are long silent are trusted too much.** Each case breaks the region's bound alone.
 
@@ -78,12 +108,33 @@ The live check passed all 34 of its tests at 9e80b6e, whose figures are above, a
 | a quarter of probes fail, and half are unheard | counts ran 6 to 13 high, as if every unheard probe worked |
 | only the dead are soaked | 80% held. Nothing heard gives a sign; this limit is in docs/why-the-bounds-hold.md |
 
-**Partly mended** since: see [the long silent](the-long-silent.md). The cloudburst and the soaked dead remain,
-and a breach in its first rounds.
+**Partly mended** since: see [the long silent](the-long-silent.md). The dead patches in a storm and under a
+tide now hold. These do not, on seed 3:
+
+| world | region's bound held, at 9e80b6e | at dfefc48 |
+| --- | --- | --- |
+| only the dead are soaked | 67% of `ok` answers, 30% of degraded | 66%, 33% |
+| a cloudburst on a dead patch | 79%, 32% | 79%, 28% |
+| a breach | 77% of `ok` in the worst two hours; 69% of degraded | `ok` answers hold; 85% of degraded |
+| the highest gauges drown; a box of 12, with one to three unheard | passed, with 4 misses | **new:** 57% of its `ok` answers; about 0.6 wrong, with a bound of 0.5 and 1.5 asked |
+| a draw of 60 sensors, whose readings jump while a few are unheard | passed | **new:** 61% of `ok` in the worst two hours; a map 2.0 wrong, with a bound of 0.14 |
 
 **B. A log-normal channel, such as a river's flow, breaks the contributors' bound too.** A box that
 cuts a zone with one huge reading held in 71% of rounds in one draw, and 67% in another. Both
-draws held at 57f9def, but **nothing was aimed at this,** and others may not.
+draws held at 57f9def, but that was luck. **It is not mended, and seems to have grown.** Three of the
+21 such draws failed at dfefc48, so 107 more were drawn, and all 128 were run at three commits.
+
+| draws, of 128, in which | 9e80b6e | 8846620 | dfefc48 |
+| --- | --- | --- | --- |
+| the contributors' bound failed, mostly for one query | 5 | 11 | **15** |
+| either bound failed | 15 | 22 | 17 |
+| the fourth promise failed | 0 | 1 | **1** |
+
+Twelve draws fail the first row at dfefc48 and not at 9e80b6e, and two the other way round. The rise was
+not traced to a commit. Over a whole run, at least 95.9% of answers were still within their bound. But one
+box's `ok` answers held in 9%, each about 40 wrong with a bound of 37, and a count was 34 high with a
+bound of 24. In the draw that broke the fourth promise, a box asked for to within 60 stayed `ok` for three
+rounds running while it was wrong by more than that.
 
 **C. One wrong time at a base silenced its area for good.** The modem's port took datagrams from
 anyone. One that named round 1,000 made the base close that round, after which the engine closed every
@@ -119,6 +170,11 @@ members stopped `up` without being named.
 | a few surveyed long links do not exist | 0.80 | 0.11 | repair takes hours |
 | 40 faults in four hours | 0.27 | 0.17 | not traced |
 
+At dfefc48, on seed 3, the five are 0.38, 0.37, 0.95, 0.42 and 0.19 to 0.84 useful. So links that are weak
+one way are mended. **Links that do not exist are worse:** that same site is 0.68 useful at 9e80b6e. So is
+one on which 40% die at once, at 0.25 against 0.37. Each is one run. The 149 draws that ran at both commits
+average 0.63, against 0.61. The six sites of 6,000 sensors are 0.55 to 0.96 useful, and their counts 0.20 to 0.90.
+
 With the usual faults, 64 frequencies or a 19 mA receiver bring the first battery to 0.6 years, against
 2.5 on the usual radio. These are projected from eight hours. On eight sites with perfect
 links, the busiest sensor sends exactly three times the median, so the fifth promise has no slack there.
@@ -127,6 +183,9 @@ links, the busiest sensor sends exactly three times the median, so the fifth pro
 were recounted against 59,045 transmissions. None was unlisted, collided, unpaid, unlogged, two at
 once, or to or from a node that was off. The first check's three small favours remain. There is one more:
 a `restart` fault never spoils a base's disk, whatever its `flash` says.
+Nothing in it became kinder between 8846620 and dfefc48. A replay now hands the planner every query, but
+the planner leaves out those that start later. The recount was clean again, with 79,436 receptions and
+56,432 transmissions.
 
 ## The first check
 
