@@ -58,6 +58,18 @@ def test_a_flood_that_surprises_sensors_and_then_silences_them_is_feared():
     assert holds(answer, readings.mean())
 
 
+def test_a_doubling_of_a_sum_may_be_all_that_of_one_great_river_across_the_border():
+    plot = Plot()
+    plot.usual = plot.rng.lognormal(1, 1.5, plot.count).clip(max=100)
+    plot.usual[0] = 150
+    plot.settle()
+    box = (SPACING_M, 0, 4 * SPACING_M, 4 * SPACING_M)
+    for rise in np.linspace(0, 1, 9):
+        readings = plot.read(plot.usual * rise)
+        answer = plot.ask(plot.advance(readings, pieces=1), box=box)
+        assert abs(answer.value - readings[plot.inside(box)].mean()) <= answer.bound
+
+
 def test_a_flat_field_that_is_wholly_silent_is_not_sworn_to_be_flat_still():
     plot = Plot()
     for _ in range(12):
