@@ -18,6 +18,11 @@ The price is small because a strained query has its zones cut along its border, 
 All 16 such worlds among the check's first 100 draws now keep every promise. One from an earlier
 seed still misses its region's bound, 97.4% against the 99% that it asks.
 
+**That was no proof, and we were wrong to call it mended.** The check then drew 107 more such worlds.
+Some query's contributors' bound failed in 12 before the change and in 11 after it, and in 9 of 117
+from a new seed. Four of each are counts, which we had not touched. In several of the rest the channel
+was never recognised as lopsided. Each of the 117 still had over 97% of all its answers in bound.
+
 A channel is treated so when neighbours differ by over half of the mean reading above the channel's
 minimum, and fully from nine tenths. Those two figures were the first that we tried. We did not try
 modelling the logarithm, since sums of readings say little about sums of their logarithms.
