@@ -102,9 +102,23 @@ to about 7 s when the trees were levelled, which is why the short runs gained no
 The day cost 124 CPU-s; 24 rounds of 60,000 sensors cost 442, between runs of 6,000 that cost 47 and
 33. On four cores the 60,000 gave the same record in 256 s rather than 386, for 561 CPU-s.
 
+Last, the same turns with dfefc48. The referee again found no promise broken in any run. The old
+commit's day ran alone. The new one's had `benchmarks.engine_round` (72 rounds) beside it, and in
+the first turn the last two rows as well.
+
+| replay | 9e80b6e | dfefc48 |
+| --- | --- | --- |
+| the `storm` day | 183.4, 186.7, 193.7 | 139.8, 147.1, 147.3 |
+| its memory, GB | 0.45, 0.46, 0.46 | 0.47, 0.47, 0.47 |
+| the engine's median round | not run | 0.141, 0.146, 0.126 |
+| its worst round | not run | 0.263, 0.261, 0.235 |
+| all 36 of `regional`, once | not run | 519.1, in 475 s and 2.35 GB |
+| 36 of `storm`, twelve times beside it | not run | 39.3 to 44.1; mean 41.5 |
+
 ## Where it stands
 
 The day is inside its 180 CPU-s by about a sixth, if it is compiled beforehand. It was over, at 213,
-in one slow spell before the last change. **The twelve times is missed, at 12.5** (11.5 to 13.3,
-against each of the twelve short runs), after huge pages, patches in turn and prefetching. What is
-left is probably the cache, but this machine has no counters to show it.
+in one slow spell before the last change. **The twelve times is missed, at 12.5** (both times it was
+measured; at dfefc48, 11.8 to 13.2 against each of the twelve short runs), after huge pages, patches
+in turn and prefetching. What is left is probably the cache, but this machine has no counters to
+show it.

@@ -49,6 +49,15 @@ On an otherwise idle 32-core machine, with the cases running side by side, three
 | `--analyst` | 150 | 4.4 to 4.6 | 23.1, 23.4, 24.7 | 61.7, 60.2, 42.2 |
 | flat out (`--per-s 0`) | 1,741 to 1,869 | 15.3 to 16.6 | 26.5, 25.9, 27.3 | 36.2, 37.4, 29.3 |
 
+Again at dfefc48, for 30 s a run, with the demo and its clients held to three cores of a busy machine (a load
+of 16 to 36 on 32 cores). No reply was stale.
+
+| case | reads a second | p50, ms | p99, ms | worst, ms |
+| --- | --- | --- | --- | --- |
+| one store member, three runs | 150 to 151 | 4.0, 2.9, 3.3 | 15.0, 6.9, 11.6 | 44.8, 13.5, 44.8 |
+| three members, once | 150 | 7.4 | 27.0 | 52.2 |
+| `--analyst`, once | 151 | 4.9 | 35.4 | 60.7 |
+
 ## What it costs
 
 - As measured here, each barrier was a synced write that stayed in the store for good. It has since become

@@ -55,3 +55,22 @@ So the format stays. Medians of whole reads, old (9e80b6e) and new (c1ee203) alt
 one read in twenty still took over 181 to 226 ms. Half of the HTTP time was working out each cell's lower and
 upper ends one by one, which is now done by arrays. What is left is building and writing 800,000 numbers,
 during which that server answers no one else.
+
+## Where it stands
+
+One run at dfefc48, with all three members and the reader held to three cores of a busy machine (a load of 21
+to 29 on 32 cores):
+
+| | |
+| --- | --- |
+| peak memory of each member while reading | 681, 673, 669 MB |
+| while restoring | 908, 689, 740 MB |
+| the member being rebuilt | **961 MB** |
+| a week of any query: median, 95%, worst | 96, 153, 184 ms |
+| a week of the map: median, 95%, worst | 145, 190, **223 ms** |
+| restoring into three members | 136 s |
+| rebuilding an empty member | 69 s |
+| starting all three after `kill -9` | 15 s |
+
+Memory is inside 1 GB, but with little to spare: the peak was 807 MB before, and we have not looked for why it
+rose. At least 95 reads in 100 are inside 200 ms, and the slowest week of the map is not.
