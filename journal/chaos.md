@@ -96,6 +96,7 @@ All were on one 32-core machine that other work kept at a load of 15 to 55.
 | G, seed 2 | 342700f | 40 | Passed all 18, with barriers that write nothing. The worst delay after a single failure was 8.8 s |
 | H, seed 1 | 2320c69 | 40 | Passed all 18, **with little to spare**: answers were 13.9 s late after one member was cut off. The answers had a leader again in 7 s, but the stream of checkpoints took 14 s to elect one, and that of fields 25 s. A worker waited for its writes to both, though they can be recomputed. It now makes them in the background |
 | I, seeds 1 and 2, `--faults 28` | dfefc48 | 56 | **Passed all 18**, after the last fixes, run once by someone who wrote none of them. 42,988 requests, 3,378 subscriptions and 16,200 revisions; bounds held for 100.0% of each kind. The worst delay after a single failure was 9.6 s for writes, 8.6 for reads and 8.4 for answers. After the two cuts of a member, answers were at most 5.9 s late |
+| J, the same | 5f0b8af | 56 | **Failed three of the 18 checks**, [in four places](#run-j), and was not run again. No query or published answer was lost or changed, over 42,730 requests, 3,464 subscriptions and 16,507 revisions |
 
 Runs A, C, E and F together are 496 faults in which no query or answer was lost or changed. `make chaos SEEDS="1 2 3 4"` repeats
 run C, in a quarter of an hour on about nine cores. `python -m chaos 1 2 3 4 --faults 28` takes ten minutes.
@@ -152,3 +153,15 @@ Mistakes in the test itself, each mended without touching a limit, a seed or the
 - The audit had 90 s to read 1,700 histories in turn. It now reads 16 at once, and has 300 s.
 - Under uvloop, httpx raises `AttributeError` if a connection is reset as it opens. The test uses plain
   asyncio.
+
+## Run J
+
+It differs from run I only in how some bounds are worked out. Both shared the machine, at a load of 20 to 37.
+None of these is mended.
+
+| seed | what a client saw | what is known |
+| --- | --- | --- |
+| 1 | A query's cancellation was acknowledged in round 2, and it was still answered in round 3, 3.4 s later | A member had been paused 1.1 s before the cancellation. We guess that the worker was attached to it, and had not heard |
+| 2 | A query was answered in round 21, and then turned out to have ended with round 20 | Its cancellation got 503 while the store had no leader, and yet was written, with the round in which it was sent. The answer was published before the repeat was acknowledged |
+| 2 | After a member was cut off, round 2 was refused for the whole site. One area's readings then made a revision, and **the other's never did**: 2,732 were heard, against 5,219 before | The field sent as many frames as usual, and round 3 heard 5,234. Whether the sums reached the store was not traced |
+| 2 | After one member's disk was corrupted, a read took 15.6 s, against the 15 allowed | Answers were 13.3 s late. Not traced. The next worst delay after a single failure was 9.1 s |

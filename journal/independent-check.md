@@ -2,19 +2,21 @@
 
 The system has been checked three times, each time without having written any of its code, and starting
 from the five promises, the README and docs/. The second check made its own list, and then went where
-the first and [the fault test](chaos.md) had not. The third repeated it after the last fixes, at dfefc48.
+the first and [the fault test](chaos.md) had not. The third repeated it at dfefc48, and again at 5f0b8af,
+which has one more fix.
 The sites come from a generator that is not ours, so they are not in the repository. Their records were
 judged by a program that imports none of fieldsum.
 
-**At dfefc48, promises 2, 3 and 5 held in every run. Promises 1 and 4 do not hold on a channel with a
-very long tail (B), and the region's bound can fail where sensors are silent (A).**
+**At 5f0b8af, promises 2 and 5 held in every run, and no query or published answer was lost or changed.
+Promises 1 and 4 do not hold on a channel with a very long tail (B). The region's bound can fail where
+sensors are silent (A). The fault test failed (G), and one of its failures is late data that made no revision.**
 
 ## What is claimed, and how it stands
 
 *Live* is a cluster of three members and 500 sensors in a heavy storm. Sensors die, restart and are
 jammed, and ten faults kill, pause or wipe bases, workers, API servers and members, some two at once.
-Every request, reply and webhook call was recorded, and held against the true readings. Results are
-those of dfefc48.
+Every request, reply and webhook call was recorded, and held against the true readings. Counts are
+those of dfefc48, and results hold at 5f0b8af too.
 
 | claim | from | tried by | result |
 | --- | --- | --- | --- |
@@ -23,6 +25,7 @@ those of dfefc48.
 | No reading is counted twice | promise 2 | every sum of every site, and of the live record | held |
 | Queries and answers survive, and never change | promise 3 | live; crashes and cuts of over a day | held |
 | A shortfall is marked within two rounds | promise 4 | sites, draws, live | **broken in one draw** (B) |
+| Late data makes a revision; a cancelled query ends as stated; service resumes in 15 s | promise 3, api, operations | the fault test | held at dfefc48; **broken at 5f0b8af** (G) |
 | No sensor sends over three times the median | promise 5 | the same; 49 sites aimed at it, with rounds of 60 to 3,600 s; the swarm | held, with no slack |
 | Totals, quantiles, extremes and `>=` are within their bounds | language | live, 2,440 bounds | held |
 | Basins, elevations and polygons with holes have the stated members | language | live | held |
@@ -83,11 +86,17 @@ the project's own tests say of them:
 | **dfefc48** | 107 more draws, all with a log-normal channel | 3 | 107 | 0 | 14 | 1, the fourth |
 | **dfefc48** | new sites aimed at the fifth promise | 3 | 31 | 0 | 0 | 0 |
 | 9e80b6e | the same 150 draws, to compare | 3 | 150 | 1 | 3 | 3, the fifth |
+| **5f0b8af** | the same sites | 3 | 239 | 0; the same three are refused | the same 4 | 0 |
+| **5f0b8af** | the same draws, three of which the fix was made on | 3 | 150 | 0 | 1 | 0 |
+| **5f0b8af** | the same 107 | 3 | 107 | 0 | 13 | 1, the fourth |
+| **5f0b8af** | new draws, all with a log-normal channel | 6 | 117 | 0 | 13 | 0 |
 
 The live check passed all 34 of its tests at 9e80b6e, 8846620, f6c453e and dfefc48. At dfefc48 these also
 passed: the 13 tests of odd names and requests, a stray datagram, both restores under running sensors,
 [the fault test](chaos.md) (run I), and `python -m tests.node.swarm 20001 22000`. No draw was dropped, no
 check was changed, and no failure was run again. The first check had already used seed 3 for 106 of the sites.
+At 5f0b8af the live check, the odd requests, the datagram, the restores and the recount passed again, and
+the fault test failed (run J). The swarm and the 31 sites were not repeated, as the fix touches only bounds.
 
 The 31 new sites have perfect links, so that the median is least, and a jammed district that spends all it
 may. To that they add restarts of the spent, a lost base, restarts every 20 to 1,300 s, or a time that is
@@ -121,20 +130,25 @@ tide now hold. These do not, on seed 3:
 
 **B. A log-normal channel, such as a river's flow, breaks the contributors' bound too.** A box that
 cuts a zone with one huge reading held in 71% of rounds in one draw, and 67% in another. Both
-draws held at 57f9def, but that was luck. **It is not mended, and seems to have grown.** Three of the
-21 such draws failed at dfefc48, so 107 more were drawn, and all 128 were run at three commits.
+draws held at 57f9def, but that was luck. **It seems to have grown since, and is not mended.** Three of the
+21 such draws failed at dfefc48, so 107 more were drawn, and all 128 were run at four commits.
 
-| draws, of 128, in which | 9e80b6e | 8846620 | dfefc48 |
-| --- | --- | --- | --- |
-| the contributors' bound failed, mostly for one query | 5 | 11 | **15** |
-| either bound failed | 15 | 22 | 17 |
-| the fourth promise failed | 0 | 1 | **1** |
+| draws, of 128, in which | 9e80b6e | 8846620 | dfefc48 | 5f0b8af |
+| --- | --- | --- | --- | --- |
+| the contributors' bound failed, mostly for one query | 5 | 11 | 15 | **11** |
+| either bound failed | 15 | 22 | 17 | 13 |
+| the fourth promise failed | 0 | 1 | 1 | **1** |
 
 Twelve draws fail the first row at dfefc48 and not at 9e80b6e, and two the other way round. The rise was
 not traced to a commit. Over a whole run, at least 95.9% of answers were still within their bound. But one
 box's `ok` answers held in 9%, each about 40 wrong with a bound of 37, and a count was 34 high with a
 bound of 24. In the draw that broke the fourth promise, a box asked for to within 60 stayed `ok` for three
 rounds running while it was wrong by more than that.
+
+[The fix](a-long-tail.md) in 5f0b8af mends the three draws that it was made on, and **does little for others**:
+of the 107, the contributors' bound fails in 11 where it failed in 12. On a new seed it fails in 9 of 117.
+Eight of those 20 are a count, which the fix does not touch, and the worst held in 22%. In one of four failing
+draws that we probed, the channel was hardly ever recognised as lopsided. Over a whole run, at least 97.2% held.
 
 **C. One wrong time at a base silenced its area for good.** The modem's port took datagrams from
 anyone. One that named round 1,000 made the base close that round, after which the engine closed every
@@ -159,6 +173,9 @@ A lease is now numbered by its round (b4be736), and in the same test none of 197
 frame of under 32 bytes ended a run midway, and is now refused at the start. A first query with `/` in
 its name could be neither read nor cancelled, nor the field of such a channel read. One with no
 members stopped `up` without being named.
+
+**G. The fault test failed at 5f0b8af,** in four places, having passed at dfefc48. The fix between them touches
+only bounds, so these are probably rare and older. [Run J](chaos.md#run-j) has them. **None is mended.**
 
 **Still poor, though no promise is broken,** at 8846620:
 
