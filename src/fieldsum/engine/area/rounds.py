@@ -208,7 +208,13 @@ class Rounds:
     def _revise(self, round_: int) -> Outcome:
         names = self._owed.pop(round_)
         equations = self._ledger.equations(round_)
-        due = [entry for entry in self._due(round_) if entry.query.name in names]
+        # Solving marks every sum as counted, so any that came just now must be weighed first.
+        self._attendance.note_late(round_, equations)
+        due = [
+            entry
+            for entry in self._due(round_)
+            if entry.query.name in names or self._attendance.is_worth_revising(round_, entry)
+        ]
         with contained("revising a round", area=self._area, round=round_):
             return self._solved(round_, equations, self.model.revise(round_, equations), due)
         return Outcome()

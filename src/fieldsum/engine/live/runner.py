@@ -118,8 +118,11 @@ class Runner:
         after = self._engine.cursor.deliveries
         async with aclosing(self._store.deliveries.follow(self._area, after)) as batches:
             async for delivered in batches:
+                closes = any(delivery.closes_round for delivery in delivered.deliveries)
+                if closes:  # The watch on queries may lag, and miss an acknowledged cancellation.
+                    await self._desk.refresh_queries(self._store)
                 self._inputs.append(partial(self._deliver, delivered))
-                if any(delivery.closes_round for delivery in delivered.deliveries):
+                if closes:
                     self.wake()
 
     async def _follow_mail(self) -> None:
