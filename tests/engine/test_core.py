@@ -96,6 +96,17 @@ def test_a_silent_base_is_given_up_on_within_the_round_and_its_backlog_is_a_revi
     story.check_promises(range(5))
 
 
+def test_a_backlog_that_comes_with_news_of_a_query_still_revises_the_others(story):
+    story.play(range(3))
+    story.play([3], story.west)
+    story.wait_until(4 * ROUND_S)
+    story.deliver(3, story.east)
+    story.deliver(4)
+    story.engine.save_query(mean("new", from_round=3))
+    story.engine.run(4 * ROUND_S + CLOSING_S)
+    assert [answer.status for answer in story.answers("east", 3)] == ["refused", "ok"]
+
+
 @pytest.mark.parametrize("host_was_told", [True, False])
 def test_a_backlog_older_than_the_engines_memory_is_merged_with_what_the_store_kept(
     story, host_was_told

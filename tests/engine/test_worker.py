@@ -119,6 +119,17 @@ async def test_answers_do_not_wait_for_snapshots_which_follow_when_they_can(live
     assert len(await read_snapshots(live.store, areas, 0)) == len(areas)
 
 
+async def test_a_cancellation_holds_though_the_watch_on_queries_lags(live, monkeypatch):
+    monkeypatch.setattr(Worker, "_watch_queries", lambda _: asyncio.Event().wait())
+    async with live.worker():
+        await live.play(range(2))
+        await live.store.queries.cancel("west", lambda: 2)
+        for round_ in (2, 3):
+            await live.deliver(round_)
+            await live.answers("all", round_)
+    assert not await live.store.answers.history("west", 2, 3)
+
+
 async def test_a_worker_takes_over_the_areas_of_one_that_has_gone(live):
     async with live.worker(0, of=2):
         async with live.worker(1, of=2):
