@@ -157,7 +157,7 @@ Mistakes in the test itself, each mended without touching a limit, a seed or the
 ## Run J
 
 It differs from run I only in how some bounds are worked out. Both shared the machine, at a load of 20 to 37.
-None of these is mended.
+The first and third were then traced and mended, as told below the table.
 
 | seed | what a client saw | what is known |
 | --- | --- | --- |
@@ -165,3 +165,15 @@ None of these is mended.
 | 2 | A query was answered in round 21, and then turned out to have ended with round 20 | Its cancellation got 503 while the store had no leader, and yet was written, with the round in which it was sent. The answer was published before the repeat was acknowledged |
 | 2 | After a member was cut off, round 2 was refused for the whole site. One area's readings then made a revision, and **the other's never did**: 2,732 were heard, against 5,219 before | The field sent as many frames as usual, and round 3 heard 5,234. Whether the sums reached the store was not traced |
 | 2 | After one member's disk was corrupted, a read took 15.6 s, against the 15 allowed | Answers were 13.3 s late. Not traced. The next worst delay after a single failure was 9.1 s |
+
+**The missing revision** was an old bug. The store's files showed that the sums had arrived, and that
+the area had solved round 2 again with all of them, but for one query only: a query whose news came
+in the same instant. Solving marked the sums as counted before they had been weighed for the other
+queries. They are now weighed first.
+
+**The answer after a cancellation** could be made to happen by stalling a worker's watch on the
+queries. A worker now asks a quorum for them before it acts on a base's closing. Each fix has a test
+that fails without it.
+
+The other two are **not mended**. A cancellation that is refused with 503 may still be written later,
+and nothing fences it against an answer published in between.
