@@ -10,6 +10,7 @@ judged by a program that imports none of fieldsum.
 **At 5f0b8af, promises 2 and 5 held in every run, and no query or published answer was lost or changed.
 Promises 1 and 4 do not hold on a channel with a very long tail (B). The region's bound can fail where
 sensors are silent (A). The fault test failed (G), and one of its failures is late data that made no revision.**
+Two of its four failures were then mended. At 818d101 it passed, as did the live check; the other two remain.
 
 ## What is claimed, and how it stands
 
@@ -25,7 +26,7 @@ those of dfefc48, and results hold at 5f0b8af too.
 | No reading is counted twice | promise 2 | every sum of every site, and of the live record | held |
 | Queries and answers survive, and never change | promise 3 | live; crashes and cuts of over a day | held |
 | A shortfall is marked within two rounds | promise 4 | sites, draws, live | **broken in one draw** (B) |
-| Late data makes a revision; a cancelled query ends as stated; service resumes in 15 s | promise 3, api, operations | the fault test | held at dfefc48; **broken at 5f0b8af** (G) |
+| Late data makes a revision; a cancelled query ends as stated; service resumes in 15 s | promise 3, api, operations | the fault test | held at dfefc48; **broken at 5f0b8af** (G); held at 818d101, though only partly mended |
 | No sensor sends over three times the median | promise 5 | the same; 49 sites aimed at it, with rounds of 60 to 3,600 s; the swarm | held, with no slack |
 | Totals, quantiles, extremes and `>=` are within their bounds | language | live, 2,440 bounds | held |
 | Basins, elevations and polygons with holes have the stated members | language | live | held |
@@ -175,7 +176,24 @@ its name could be neither read nor cancelled, nor the field of such a channel re
 members stopped `up` without being named.
 
 **G. The fault test failed at 5f0b8af,** in four places, having passed at dfefc48. The fix between them touches
-only bounds, so these are probably rare and older. [Run J](chaos.md#run-j) has them. **None is mended.**
+only bounds, so these are probably rare and older. [Run J](chaos.md#run-j) has them. **Two are mended.**
+A fourth checker, who wrote none of the system, then ran these once each. The sites and draws were not repeated.
+
+| commit | what | seed | result |
+| --- | --- | --- | --- |
+| 818d101 | the fault test, 56 faults (run K) | 1, 2 | passed all 18 checks; the worst delay after a single failure was 9.0 s |
+| 818d101 | the live check, 10 faults | 3 | passed all 34 tests; 2,868 bounds held, and 0.76 of answers were useful |
+
+No test became less strict: three were added, and no line of any other, or of `chaos/`, was changed. The tests
+of the two fixes fail on the source of 5f0b8af, and pass at 818d101. That is better evidence than run K, as
+run I passed with both bugs present, and the machine was quieter than in run J. Reading the change left three
+doubts, none of which was reproduced:
+
+- Nothing fences a cancellation against an answer. Besides one refused with 503, one whose write stalls for
+  about a round and then succeeds could also end a query before a round that was already answered.
+- Every closing now waits for a quorum on the queries' stream, so a slow election there delays answers.
+- Solving a round again still marks all late sums as counted, even for a query that gained under 5% and is not
+  revised. Two gains of 3%, with a solving between them, make no revision.
 
 **Still poor, though no promise is broken,** at 8846620:
 
