@@ -38,3 +38,9 @@ folder, Debian's Python 3.11.2, and two cores of a busy machine.
   carries it through a failover.
 - `test_an_area_moves_to_the_other_base_and_back` repeats exactly, but judges one seed, and small
   changes to the node have moved its share from 0.69 to over the 0.85 that it needs.
+
+## Again, with the README
+
+At 704bca4, in a fresh clone, with an empty home folder, not as root, and on two cores of a busy
+machine. `make demo` gave its first answer after 45 s, accepted the README's three queries, and left
+nothing running after Ctrl-C. `make test` took 7 minutes, and all 935 tests passed.
