@@ -77,3 +77,16 @@ and merging a tenth.
   slower than those above. Memory will also grow as a day of deliveries builds up.
 - Areas are recorded one by one, so no frames collide across a border and no orders reach the sensors.
 - Making the national plan takes up to 8 minutes on one core. It is done once.
+
+## Measured again
+
+Both runs play frames recorded at d5534cf. Every answer was within its bound, and the engine took 10.2 GB.
+
+| p99, seconds | round 0 | round 1 | later rounds | worker killed | leader killed |
+| --- | --- | --- | --- | --- | --- |
+| d5534cf, on a busy machine | 2.9 | 2.9 | 2.6 to 3.2 | 5.8 | 7.4 |
+| 617b63e | **31.8** | **10.9** | 2.5 to 2.9 | 7.4 | 11.0 |
+
+The second run's first two rounds miss the 5 s by far, and we did not find why. Between the two
+commits a worker began to ask for the queries at each closing, and to write snapshots in the background.
+At 617b63e, 16 workers did 77.6 area-rounds a second; four were not timed again.
