@@ -80,13 +80,14 @@ and merging a tenth.
 
 ## Measured again
 
-Both runs play frames recorded at d5534cf. Every answer was within its bound, and the engine took 10.2 GB.
+All three runs play frames recorded at d5534cf. Every answer was within its bound, and the engine took 10.2 GB.
 
 | p99, seconds | round 0 | round 1 | later rounds | worker killed | leader killed |
 | --- | --- | --- | --- | --- | --- |
 | d5534cf, on a busy machine | 2.9 | 2.9 | 2.6 to 3.2 | 5.8 | 7.4 |
 | 617b63e | **31.8** | **10.9** | 2.5 to 2.9 | 7.4 | 11.0 |
+| 617b63e, again | 3.0 | 1.9 | 2.3 to 2.7 | 5.3 | 7.5 |
 
-The second run's first two rounds miss the 5 s by far, and we did not find why. Between the two
+The second run's first two rounds miss the 5 s by far, and we did not find why. It did not recur. Between the two
 commits a worker began to ask for the queries at each closing, and to write snapshots in the background.
 At 617b63e, 16 workers did 77.6 area-rounds a second; four were not timed again.
