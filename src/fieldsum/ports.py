@@ -14,6 +14,7 @@ _UNRESERVED = range(20_000, 32_000)
 """Below the ports that the system hands to outgoing connections, which could take one of ours
 while its owner is restarting."""
 _BLOCK = 32
+"""A process claims so many ports at a time."""
 
 
 class PortError(FieldsumError):

@@ -26,8 +26,10 @@ from fieldsum.store.answers import Published
 RECENT_BYTES = 16_000_000
 """Of JSON: about 30,000 answers, if none is a map."""
 MAILBOX_ANSWERS = 500
+"""A subscriber that falls further behind reads on from its cursor instead."""
 PAGE_ANSWERS = 500
 PULSE_S = 3.0
+"""How often a server checks that a quorum answers, and sends each subscriber a heartbeat."""
 _LOADS_AT_ONCE = 32
 _EVERY_QUERY = ""
 
@@ -75,6 +77,7 @@ class Feed:
         self._closed = False
 
     async def follow(self) -> None:
+        """Take in each answer as it is published, for ever."""
         while True:
             try:
                 async with aclosing(self._store.answers.follow(self.cursor)) as answers:
@@ -100,6 +103,7 @@ class Feed:
         self._wake_all()
 
     def check(self) -> None:
+        """Raise unless this server can vouch for its subscriptions."""
         if self._closed or self.trouble:
             raise BusyError(self.trouble or "this server is stopping")
 

@@ -19,6 +19,7 @@ from fieldsum.config import Api, Config, ConfigError
 from fieldsum.ports import check_free
 
 _GRACE_S = 2
+"""For requests in progress to finish, once the server is told to stop."""
 _KEEP_ALIVE_S = 75
 _OPEN_FILES = 65_536
 

@@ -19,6 +19,7 @@ from fieldsum.processes import output, spawn, stop
 _FIRST_PAUSE_S = 0.2
 _LONGEST_PAUSE_S = 3.0
 _SETTLED_S = 10.0
+"""A role that ran for so long is restarted at once. One that ends sooner waits ever longer."""
 _LARGEST_LOG_BYTES = 50_000_000
 # Each role is already a process of its own, and threads in the algebra would only fight them.
 _ONE_THREAD = {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"}

@@ -22,6 +22,7 @@ _LEAD_S = 5.0
 """Simulated time stands still for this long, while the roles start."""
 _MARK_EVERY_S = 1.0
 _MARK_AHEAD_S = 3.0
+"""How far ahead of the clock the mark on disk is, in real seconds: more than between two marks."""
 
 
 async def run_all(path: Path, speed: float | None, say: Callable[[str], None]) -> None:

@@ -15,13 +15,20 @@ from fieldsum.units import HOUR_S
 _WINDOW_S: Final = HOUR_S + 0.2
 """A little long, so that a fast crystal cannot shorten it."""
 
+# What a frame is worth. Any but a routine one is sent only while the spare frames used in the last
+# hour are within this share of them all.
 ROUTINE: Final = 0.0
+"""A round's own sums, or the call that stands in for them. These have a third to themselves."""
 VITAL: Final = 1.0
+"""Sums sent again because they were asked for."""
 URGENT: Final = 0.92
+"""A knock, an ask for a heavy subtree, or a notice that a child cannot do without."""
 USEFUL: Final = 0.76
+"""An ack, any other notice, or an ask for a child that was silent last round too."""
 SPARE_COPY: Final = 0.6
+"""A second copy of sums, sent unasked."""
 MINOR: Final = 0.5
-"""What a frame is worth: the share of the spare frames beyond which it is not sent."""
+"""An ask for a light child that was heard last round."""
 NEARLY_SPENT: Final = 0.84
 """Past this share a parent has few asks left, and tells its children to send twice."""
 

@@ -22,6 +22,7 @@ SPREAD: Final = 0.13
 MUSTER: Final = 0.04
 """The share of a round either side of its own call."""
 MOST_FOLLOWED: Final = 8
+"""The lost neighbours whose calls it listens for. Each costs a window a round."""
 FORGOTTEN_ROUNDS: Final = 6
 """A neighbour that is not heard for so long has died, or found the time unheard."""
 

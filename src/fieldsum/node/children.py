@@ -28,11 +28,13 @@ ABSENT: Final = 2
 GONE: Final = 8
 """Then an adopted child is let go. A planned one is called for ever."""
 RARE_CALLS: Final = 16
+"""A child that has long been silent is tried once in so many rounds."""
 TOLD_TWICE: Final = 8
 """A lost notice holds up a whole subtree for a round, so one this heavy is sent two."""
 BOTH_OPENINGS: Final = 2
 """A door opens twice in its tick, so a notice can have this many copies."""
 RETELL_ROUNDS: Final = 3
+"""The least time between two notices to one child about another branch's recipe."""
 LEAST_GAP: Final = 3
 """Ticks from a child's slot to its parent's. Slots fall along every link, so there is no loop."""
 

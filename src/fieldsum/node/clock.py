@@ -25,6 +25,7 @@ SLEW_S: Final = 0.0015
 RESIDUAL_PPM: Final = 2.0
 """What a learnt rate may still be off by, as the temperature changes."""
 TRUSTED_ROUNDS: Final = 3
+"""For so long after it was last set, a steady clock's learnt rate is relied on."""
 FRESH_S: Final = 20.0
 """For this long after being set, even a clock with no rate is right to under a millisecond."""
 SUSPECT_ROUNDS: Final = 32
@@ -33,7 +34,9 @@ agrees within this long, the time is given up."""
 LONGEST_FREE_S: Final = WIDER_GUARD_S / (1e-6 * RESIDUAL_PPM)
 """Unset for so long, about 12 days, even a steady clock may have drifted out of every window."""
 SHORTEST_BASELINE_ROUNDS: Final = 0.8
+"""A rate is measured between two settings at least this far apart."""
 LONGEST_BASELINE_S: Final = 3 * HOUR_S
+"""The older of the two is moved up this often, to follow a crystal that wanders."""
 
 
 class Clock:

@@ -26,13 +26,17 @@ from fieldsum.protocol.plan import Place
 from fieldsum.protocol.sums import decode_rolls
 
 HEAVY: Final = 4
+"""So many readings are worth every ask, and holding a frame for."""
 TRUNK: Final = 32
+"""A sensor that carries so many is on a trunk, where batteries are shortest."""
 ASKED_AT: Final = (1, 2, 3, 5, 7, 9)
 """Asks thin out: after three failures the cause is likely a fade, or a child that is holding."""
 FEW_ASKS: Final = 3
+"""The most for a light child, and for any grandchild."""
 EXCUSED_ROUNDS: Final = 2
 """A trunk lets a child go unasked so many rounds running. See journal/levelling-the-trees.md."""
 LAST_ASKED_BY_SILENCE: Final = (9, 5, 2, 1, 1, 1, 1, 1)
+"""By how many rounds a child has been silent: the last retry at which it is still asked."""
 LONGEST_HOLD: Final = 4
 """In attempts. Longer holds pass from parent to parent until a whole branch is late."""
 
@@ -74,6 +78,8 @@ class Watch:
 
 
 class Gathering:
+    """Plans this round's asks as errands of the `Voice`, and cancels them as frames come."""
+
     def __init__(
         self,
         voice: Voice,

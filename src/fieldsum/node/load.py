@@ -34,6 +34,7 @@ from fieldsum.protocol.sums import (
 WORTH_CARRYING = 4
 """Stranded sums of fewer sensors are let go: they would cost more than they change an answer."""
 MAX_STRANDED = 12
+"""The most sections that are kept for a later round, the heaviest first."""
 
 
 def take_reading(board: Board, part: Part, recipe: Recipe, seed: int, round_: int) -> Section:
@@ -58,6 +59,12 @@ def take_reading(board: Board, part: Part, recipe: Recipe, seed: int, round_: in
 
 
 class Load:
+    """What a sensor has to send, by where it came from.
+
+    *Fresh* sections are of this round. *Bridged* ones were overheard from the children of a child
+    that was missed. *Stranded* ones are of earlier rounds, and wait for room in a frame.
+    """
+
     __slots__ = ("_air", "_bridged", "_doubtful", "_fresh", "_stranded", "carried", "sent")
 
     def __init__(self, air: Air) -> None:

@@ -22,8 +22,11 @@ from fieldsum.protocol.sums import MAX_AGE, decode_rolls
 from fieldsum.units import HOUR_S
 
 SWEEP_ROUNDS: Final = 1.02
+"""A little over one, so that every neighbour has sent during a sweep."""
 GLANCES: Final = 4
+"""The rounds in which it looks again at the moment when it heard sums."""
 LONGEST_REST_ROUNDS: Final = 256
+"""The rest between sweeps triples each time, up to this."""
 ROUNDS_TRIED: Final = 2**18
 """Five years of ten-minute rounds. A false tag fits one of them once in 16,000 times."""
 TAGS_A_SWEEP: Final = 2

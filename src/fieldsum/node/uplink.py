@@ -20,6 +20,7 @@ from fieldsum.protocol.notices import Slots
 from fieldsum.protocol.plan import Part, Place
 
 UNSURE_MISSES: Final = 2
+"""The misses before it asks its parent for an ack."""
 PATIENCE: Final = 3
 """The misses before a hunt."""
 LONG_PATIENCE: Final = 4
@@ -28,7 +29,9 @@ carries its sums, which makes them harmless. A false alarm can double another tr
 BASE_PATIENCE: Final = 9
 """A silent base is silent for all its children, and the engine will move them. Wait for that."""
 SNUBS: Final = 5
+"""So many frames of its parent in a row, without it on the roll, start a hunt."""
 MAROONED_AFTER: Final = 2
+"""The rounds of fruitless hunting after which its children are told to look elsewhere."""
 EAGER_PAIRS: Final = (2, 3)
 """In these hunts it tries two doors. To do so always would use up its allowance."""
 EAGER_HUNTS: Final = 12

@@ -13,6 +13,7 @@ from fieldsum.protocol.notices import Move, Notice
 from fieldsum.protocol.plan import CALLING_FREQUENCY, Air
 
 PUNCTUAL_S: Final = 0.0005
+"""A wake-up within this of its moment is on time."""
 
 # An errand's purpose is the kind of frame that it sends, or else one of these.
 ACK: Final = 4
@@ -27,7 +28,10 @@ Moment = tuple[int, int]
 
 
 class Voice:
-    """All times here are the network's."""
+    """A node's diary of errands, each of which may send one frame if the allowance has room.
+
+    All times here are the network's.
+    """
 
     def __init__(self, node: int, key: bytes, air: Air, duty: float, move: Move) -> None:
         self.node, self._key, self.air, self.move = node, key, air, move

@@ -15,7 +15,9 @@ from fieldsum.protocol.hardware import PREAMBLE_S, Listen
 from fieldsum.protocol.plan import Part, Place
 
 UNSTEADY_ROUNDS: Final = 4
+"""Windows for a child with no steady clock allow for up to so many rounds' drift."""
 HOPELESS_ASKS: Final = 2
+"""A sensor that has lost its way to a base listens for only so many asks a round."""
 
 
 class Windows:

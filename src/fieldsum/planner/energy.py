@@ -12,6 +12,7 @@ from fieldsum.site import Radio, Site
 from fieldsum.units import MC_PER_MAH, YEAR_S
 
 FRAME_OVERHEAD_BYTES = 13.0
+"""A frame before any sum: its head, its tag and a short roll call."""
 BYTES_A_SUM = 1.3
 BYTES_A_TALLY = 2.0
 ROLL_BYTES_A_SENSOR = 0.05
@@ -19,6 +20,7 @@ ROLL_BYTES_A_SENSOR = 0.05
 IDLE_LISTEN_S, CHILD_LISTEN_S, GRANDCHILD_LISTEN_S = 0.155, 0.022, 0.014
 """Windows for asks, doors and clock drift in a round, in which nothing comes."""
 MOST_ATTEMPTS = 10.0
+"""On one link in a round, however poor it is."""
 TRUNK_ASKS, LIGHT_ASKS = 0.33, 0.85
 """How often these parents ask, as a share of what a base would: it overhears nothing."""
 BAD_DAY = 1.3

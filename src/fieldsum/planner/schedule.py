@@ -26,11 +26,13 @@ from fieldsum.protocol.plan import Air, Tree
 from fieldsum.site import Site
 
 DOOR_GAP = 2
+"""The fewest ticks from a parent's door to its child's."""
 HEAVY_SUBTREE, GAP_GROWTH = 60, 0.5
 """Spare time is shared by this power of a subtree's size, up to this size."""
 LIKELY_ATTEMPTS = 3
 """Later ones are too rare to be worth keeping apart."""
 MAX_RIVALS = 64
+"""The nearest sensors on its frequency whose slots a sensor keeps clear of."""
 
 
 class _Attempts(NamedTuple):
@@ -52,6 +54,13 @@ class Scheduler:
         self._busy_doors = [0] * site.node_count
 
     def slots(self, tree: Tree, shape: Shape) -> Ints:
+        """Each row's slot.
+
+        Roots go last in the round, a tick apart. Any other sensor wants a slot some whole periods
+        before its parent's, and gets the nearest that is out of phase with its family. If there is
+        a choice, it also avoids the attempts of *rivals*: sensors within earshot on the same
+        frequency.
+        """
         # A refuge tree replaces the home trees around it, so it need keep clear only of itself.
         used = self._home_attempts if tree.guest is None else {}
         period, start = tree.period, first_slot(self._air)
@@ -168,15 +177,18 @@ def _find_rivals(xy: Floats, frequency: Ints, links: Links) -> list[list[int]]:
 
 
 def _span(first: int, last: int) -> int:
+    """The set of ticks from `first` to `last`."""
     first = max(first, 0)
     return (1 << last + 1) - (1 << first) if first <= last else 0
 
 
 def _comb(period: int, teeth: int) -> int:
+    """The set of so many ticks from 0, a period apart."""
     return sum(1 << period * tooth for tooth in range(teeth))
 
 
 def _nearest(ticks: int, wanted: int) -> int:
+    """The tick of the set that is nearest to the one wanted."""
     earlier, later = ticks & (1 << wanted) - 1, ticks >> wanted
     before, after = earlier.bit_length() - 1, wanted + (later & -later).bit_length() - 1
     return after if later and (not earlier or after - wanted <= wanted - before) else before

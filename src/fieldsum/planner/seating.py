@@ -13,6 +13,7 @@ from fieldsum.planner.timing import first_door
 from fieldsum.protocol.plan import Air, BasePart, Part, Place
 
 MAX_NEIGHBOURS = 12
+"""The stand-in parents that a sensor is installed with."""
 PARENTS_ASKS = 0.7
 """A sensor's own frequency also carries these, which are worth most of a good neighbour."""
 

@@ -9,7 +9,7 @@ from fieldsum.planner.arrays import Floats, Ints
 from fieldsum.planner.layout import NO_PROBE, Layout
 from fieldsum.planner.shape import BASE
 from fieldsum.planner.sums.recipes import seat_flags
-from fieldsum.protocol.recipe import MAX_PIECES, Recipe
+from fieldsum.protocol.recipe import DETAIL_SENSORS, MAX_PIECES, Recipe
 from fieldsum.site import Site
 
 
@@ -33,7 +33,7 @@ def frame_bytes(site: Site, layout: Layout, recipes: Sequence[Recipe]) -> Floats
             group, probed = cut_zones(zone, mix.cuts), zone != NO_PROBE
             _, sample = np.unique(group[probed], return_index=True)
             zone_size = np.bincount(zone[probed])[zone[probed][sample]]
-            pieces = np.minimum(MAX_PIECES, 1 + (zone_size - 1) * mix.detail / 256)
+            pieces = np.minimum(MAX_PIECES, 1 + (zone_size - 1) * mix.detail / DETAIL_SENSORS)
             running = np.zeros((len(rows) + 1, len(sample)))
             running[1:] = (group[:, None] == group[probed][sample]).cumsum(axis=0)
             held = running[stop] - running[first]

@@ -2,6 +2,15 @@
 
 An order costs every sensor of a branch a message, so it is given only when it buys something. A
 recipe is a lease: what is no longer wanted is mostly left to lapse, which costs nothing.
+
+    when                                         the order
+    the base has been silent for some rounds     move the area to its refuge
+    a count has no tally here                    add one
+    a query is *strained*: its bound is wide     *cut* the zones along its border
+    a branch's field is *blurred*, as by rain    more detail, for a while
+    a branch's frame is *crowded*                no detail at all
+    a channel is *wanting*: too few are heard    rest no probe, and send twice
+    a branch follows a *strange* recipe          replace it with one that the engine knows
 """
 
 from collections.abc import Collection, Mapping, Sequence
@@ -24,15 +33,20 @@ from fieldsum.recovery.rows import locate
 from fieldsum.site import Site
 
 SILENT_ROUNDS = 7
-"""About what a move and its return cost in coverage, so a shorter outage is better sat out."""
+"""An area moves to its refuge once its base has been silent for so long. It is about what a move
+and its return cost in coverage, so a shorter outage is better sat out: see
+journal/repairing-routes.md."""
 STAY_ROUNDS = 12
-"""A recall that overtook the move would leave the sensors split between two trees."""
+"""The shortest stay in a refuge. A recall that overtook the move would split the area in two."""
 LEASE_ROUNDS = 240
-"""With `MAX_AGE`, it must be under `VERSIONS`."""
+"""The longest lease. With `MAX_AGE` added it must be under `VERSIONS`, so that no number is issued
+again while sums made with it can still arrive."""
 RENEW_ROUNDS = 8
 """A lease is renewed this long before its end, to give the notices time."""
 SETTLE_ROUNDS = 3
+"""A branch gets no further order for so long, while the last one spreads."""
 WANTING_ROUNDS = 96
+"""The lease of an order to try harder. See journal/asking-again.md."""
 BLURRED_SHARE = 0.05
 """A branch gets more detail if its median sensor's bound is over this share of the range."""
 STRAINED_SHARES, STRAINED_CELLS = (0.75, 0.5), (100, 500)
@@ -41,8 +55,9 @@ large map loses a branch in every round, and needs the room: see journal/a-map-o
 STORM_DETAIL, STORM_ROUNDS = 16, 32
 """Enough to learn every sensor twice over. See journal/how-many-sums.md."""
 SENSORS_A_BYTE = 3
-"""Of a frame. A larger branch keeps its installed sums: while an order spread, the roll call of who
-had it would crowd them out."""
+"""A branch with more sensors than this for each byte of a frame keeps its installed sums: while an
+order spread, the roll call of who had it would crowd them out. See
+journal/the-cost-of-an-order.md."""
 
 
 @dataclass(frozen=True)
@@ -92,6 +107,7 @@ def steer(site: Site, plan: Plan, orders: Orders, situation: Situation) -> Order
 def _next_lease(
     plan: Plan, branch: Branch, leases: list[Recipe], needs: "_Needs", now: int
 ) -> Recipe | None:
+    """The order to give a branch, or None if the recipe that it has will do."""
     current = leases[-1] if leases and now + 1 < leases[-1].until_round else branch.recipe
     if current.version and now < current.from_round + SETTLE_ROUNDS:
         return None

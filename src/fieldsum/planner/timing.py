@@ -17,6 +17,7 @@ HASTY = 0.8
 """Rather than shorten the period below this share, a home tree closes late."""
 LEAST_PERIOD = MAX_CHILDREN + 1
 ATTEMPTS = 10
+"""The most on a link between two sensors."""
 BASE_ATTEMPTS, LEAST_BASE_ATTEMPTS = 8, 5
 BASE_SHARE = 0.3
 """Of a short round, about this much goes to the base's attempts."""
@@ -35,9 +36,11 @@ ADOPTION_HOPS = 3
 POOR_CHANCE = 0.735
 """Where the median link is worse than this, every frame is sent twice unasked."""
 QUIET_START_S, QUIET_END_S = 3.0, 2.0
+"""Left free at the start and at the end of a round."""
 PHASE_TICKS = 3
 """What a hop takes beyond whole periods, on average, to keep out of phase with others."""
 MAX_ROOTS, TICKS_A_ROOT = 48, 20
+"""A base has at most so many children, and at most one for so many ticks of its deadline."""
 LEAST_FRAMES_AN_HOUR, MAX_COPIES = 4, 3
 """With fewer frames than this, three times the median would leave no room to ask again."""
 

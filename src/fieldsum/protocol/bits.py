@@ -10,6 +10,7 @@ from fieldsum.errors import FieldsumError
 
 MAX_SEATS: Final = 2**16
 _WIDE: Final = 15
+"""A width is written in four bits. From this one on, the rest of it follows as a number."""
 
 
 class MalformedFrameError(FieldsumError):

@@ -15,8 +15,11 @@ from typing import Final, NamedTuple
 from fieldsum.protocol.recipe import Recipe, Zone
 
 ASK_BYTES = 13
+"""An ask has no body, so this is the head, the time and the tag."""
 TURNAROUND_S = 0.004
+"""For a radio to change from receiving to sending."""
 TICK_MARGIN_S = 0.035
+"""Left spare at the end of a tick, for clocks that disagree."""
 SENSOR_DUTY: Final = 0.01
 BASE_DUTY: Final = 0.10
 """The share of any hour for which the law lets a node send."""

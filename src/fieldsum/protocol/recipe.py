@@ -17,9 +17,14 @@ from dataclasses import dataclass
 from typing import Final, NamedTuple
 
 MAX_ZONES: Final = 256
+"""In one branch and channel: a sum's key has a byte for its zone."""
 MAX_CUTS: Final = 3
 MAX_PIECES: Final = 32
+"""Each cut doubles the pieces, and a key has a byte for the piece too."""
 VERSIONS: Final = 256
+"""Recipes are numbered below this, and the numbers come round again."""
+DETAIL_SENSORS: Final = 256
+"""`Mix.detail` counts pieces for so many sensors."""
 FOREVER: Final = 2**31 - 1
 FIRST_ROUNDS: Final = 12
 FIRST_FACTOR: Final = 8
@@ -49,7 +54,7 @@ class Mix(NamedTuple):
     shift: int
     """Low bits rounded off a zone's sums, once, by the sensor at which they are complete."""
     detail: int
-    """Pieces beyond one a zone, for every 256 sensors."""
+    """Pieces beyond one a zone, for every `DETAIL_SENSORS` sensors."""
     dense: int
     """Dense sums."""
     cuts: tuple[int, ...] = ()
@@ -143,11 +148,11 @@ def terms(
     """The key of each sum that this seat's reading joins, and its coefficient there."""
     mix = recipe.mixes[channel]
     # 159/256 is near the golden ratio, which spreads a zone's extra pieces evenly over rounds.
-    dither = (round_ + zone.number * 5 + recipe.branch) * 159 & 255
+    dither = (round_ + zone.number * 5 + recipe.branch) * 159 % DETAIL_SENSORS
     detail = mix.detail
     if round_ < FIRST_ROUNDS:
         detail = max(detail, min(FIRST_DETAIL, detail * FIRST_FACTOR))
-    pieces = min(MAX_PIECES, 1 + ((zone.size - 1) * detail + dither >> 8))
+    pieces = min(MAX_PIECES, 1 + ((zone.size - 1) * detail + dither) // DETAIL_SENSORS)
     side = 0
     for cut in mix.cuts:
         side = side << 1 | cut >> seat & 1

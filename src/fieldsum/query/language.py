@@ -36,6 +36,7 @@ _DEFAULT_CELL_M = 2000.0
 _AVERAGE_ERROR, _LOCAL_ERROR, _COUNT_ERROR = 1 / 60, 1 / 20, 0.015
 # An average can stand in for sensors that were not heard. A count or an extreme cannot.
 _NEEDS_NEARLY_ALL = (*COUNTING, "min", "max")
+_NEARLY_ALL = 0.9
 _MAX_CONFIDENCE = 0.999
 
 
@@ -103,6 +104,7 @@ class _Reader:
         return Statement(named, self._explain, past, is_named=bool(name or self._alias))
 
     def _selected(self) -> Query:
+        """The query as far as its SELECT and WHERE say."""
         if isinstance(self._selection, Token):
             if self._selection.upper() not in ("GAUGES", "ID"):
                 channel = self._site.channels[0].name
@@ -150,6 +152,7 @@ class _Reader:
         return Query(name="draft", aggregate=aggregate, channel=channel, max_error=0, **keys)
 
     def _assured(self, query: Query) -> Query:
+        """The query with its confidence and coverage."""
         if clause := self._clauses.get("confidence"):
             confidence = self._words.share(parts(clause)[-1])
             if not 0.5 <= confidence <= _MAX_CONFIDENCE:
@@ -158,9 +161,12 @@ class _Reader:
             query = replace(query, confidence=confidence)
         if clause := self._clauses.get("coverage"):
             return replace(query, min_coverage=self._words.share(parts(clause)[-1]))
-        return replace(query, min_coverage=0.9) if query.aggregate in _NEEDS_NEARLY_ALL else query
+        if query.aggregate in _NEEDS_NEARLY_ALL:
+            return replace(query, min_coverage=_NEARLY_ALL)
+        return query
 
     def _timed(self, query: Query) -> Query:
+        """The query with its period and lifetime."""
         if clause := self._clauses.get("every"):
             query = replace(query, every=self._words.whole_rounds(parts(clause)[-1]))
         now, lifetime = self._words.now_round, self._clauses.get("lifetime")

@@ -11,6 +11,7 @@ from fieldsum.query.model import Query, Ring
 from fieldsum.site import Channel, Site
 
 MIN_CELL_MEMBERS = 10
+"""A square with fewer members is left out of a map."""
 _STEP_TOLERANCE = 1e-3  # 0.3 / 0.1 is a hair under 3 in floating point
 
 Ids = NDArray[np.int64]

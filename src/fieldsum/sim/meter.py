@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 from fieldsum.site import Site
 
 FLASH_WRITE_MC = 0.1
+"""The charge for one write, whatever its size."""
 WINDOW: Final = Struct("5d")
 """A `Listen`: its frequency, start, length, count and period."""
 

@@ -26,6 +26,7 @@ from fieldsum.protocol.sums import decode_sections, encode_sections
 ACKS = 4
 """A child that hears none carries its sums again, which costs it far more than an ack costs us."""
 KNOCK_TOLERANCE_S = 2.0
+"""A knock whose stated time is further out than this may be a recording, and is ignored."""
 
 
 class Station:

@@ -25,6 +25,7 @@ from fieldsum.store.link import insist
 log = structlog.get_logger()
 
 _BATCH = 2000
+"""Deliveries read from the journal at a time, as when a backlog is being sent."""
 _LINGER_S = 2.0
 """A round's frames go together when it closes. A late frame waits no longer than this."""
 

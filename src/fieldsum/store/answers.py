@@ -18,6 +18,7 @@ from fieldsum.store.streams import ROUNDS_A_SUBJECT
 
 _ANSWERS = "*.*"
 _CHAINS_REMEMBERED = 20_000
+"""A writer that has forgotten a chain reads it again before it extends it."""
 
 
 class Published(NamedTuple):

@@ -12,6 +12,7 @@ from fieldsum.store.table import Entry, Table
 
 RENEW_S = 1.0
 LAPSE_S = 4.0
+"""Several renewals long, so that one slow write does not hand the work to another."""
 
 
 class Leases:

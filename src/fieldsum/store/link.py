@@ -31,6 +31,8 @@ class NotYetError(Exception):
 
 
 class Link:
+    """A connection, with replies matched to their requests."""
+
     def __init__(self, config: Config, patience_s: float, user: str) -> None:
         self.connection = Connection(config, user)
         self.patience_s = patience_s

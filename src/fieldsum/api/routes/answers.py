@@ -23,6 +23,7 @@ Limit = Annotated[int, Parameter(ge=1, le=5000)]
 WithIds = Annotated[bool, Parameter(description="Also give the ids of the contributors.")]
 
 _ROUNDS_AT_ONCE = 1008
+"""History is read from the store a week of ten-minute rounds at a time."""
 
 
 @dataclass(frozen=True)

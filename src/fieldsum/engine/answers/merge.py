@@ -18,6 +18,7 @@ from fieldsum.recovery.bounds.totals import Totals, mean_of, sum_of
 FINEST_STEPS = 100
 """Numbers are given to a hundredth of a channel's step, or finer."""
 FLOAT_SLIP_STEPS = 1e-4
+"""Added to every bound, for the error of floating point."""
 
 
 def merge(

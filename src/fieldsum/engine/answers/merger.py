@@ -41,7 +41,7 @@ class _Standing(NamedTuple):
 
 @dataclass(slots=True)
 class _Sheet:
-    """One round."""
+    """All that is known of one round."""
 
     is_whole: bool
     """False if letters may have come before this sheet was opened."""
@@ -69,11 +69,13 @@ class Merger:
                 sheet.changed.add(name)
 
     def recall(self, round_: int, reports: Iterable[Report]) -> None:
+        """Take in again the reports of a round whose sheet was forgotten."""
         for report in reports:
             self.receive(report)
         self._sheet(round_).is_whole = True
 
     def settle(self, proposed: Answer, standing: Answer) -> None:
+        """Learn which answer the store holds. If it is another's, ours may yet improve on it."""
         name, round_, sheet = standing.query, standing.round, self._sheet(standing.round)
         sheet.standing[name] = _standing(standing)
         self._answered_round[name] = max(round_, self._answered_round.get(name, -1))
@@ -108,6 +110,7 @@ class Merger:
         return outcome
 
     def _unanswered(self) -> Iterable[tuple[Entry, int]]:
+        """Each query merged here, with the first round for which it still owes an answer."""
         for name, entry in self._catalog.merged_at(self._area).items():
             query = entry.query
             first = max(query.from_round, self._answered_round.get(name, -1) + 1)

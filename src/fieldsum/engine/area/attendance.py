@@ -14,6 +14,7 @@ WORTHWHILE_GAIN = 0.05
 """Of a query's members. It was chosen in journal/which-late-data-is-worth-a-revision.md."""
 
 ABSENT, LATE, COUNTED = 0, 1, 2
+"""Not heard; heard since the round was last solved; behind its answers."""
 
 
 class Attendance:

@@ -38,6 +38,7 @@ Rolls = list[tuple[Recipe, list[int]]]
 """Each recipe of a section, and the seats that followed it."""
 
 _NO_ZONE = 0xFFFF
+"""In place of a zone, for a tally or a dense sum."""
 
 
 @dataclass(slots=True)

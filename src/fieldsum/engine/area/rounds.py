@@ -125,6 +125,7 @@ class Rounds:
         return max((self.next_round + self._deadline) * self._site.round_s, self._patient_until_s)
 
     def _is_complete(self) -> bool:
+        """Whether every base that may hold sums of the next round has closed it."""
         round_, closed = self.next_round, self._ledger.closed_round
         awaited = {self._refuge_base if self._orders.in_refuge else self._area}
         awaited |= {base for base, last in closed.items() if last == round_ - 1}
@@ -152,6 +153,7 @@ class Rounds:
         return self._verdicts.get(name, (-1, False))
 
     def _is_judged(self, round_: int) -> bool:
+        """Whether a verdict has come on every query that was due in that round."""
         return all(self._verdict(entry.query.name)[0] >= round_ for entry in self._due(round_))
 
     def _steer(self, view: RoundView, now_s: float) -> Outcome:

@@ -12,6 +12,7 @@ from fieldsum.site import Site
 Verdict = Literal["accepted", "loosened", "refused"]
 
 REQUIRED_YEARS = 3.0
+"""No query is taken on that would bring the first battery below this."""
 LOOSENINGS = (1.5, 2, 3, 5, 10)
 """Multiples of the error asked for. Beyond ten, the answer is to some other question."""
 

@@ -18,7 +18,7 @@ from fieldsum.planner.plan import Plan
 from fieldsum.planner.steering import Situation, steer, straining_bound
 from fieldsum.planner.sums.demand import spread
 from fieldsum.protocol.backhaul import Orders
-from fieldsum.protocol.recipe import FIRST_ROUNDS, Recipe
+from fieldsum.protocol.recipe import DETAIL_SENSORS, FIRST_ROUNDS, FOREVER, Recipe
 from fieldsum.query.members import Members, members, threshold_steps
 from fieldsum.query.model import COUNTING, Query
 from fieldsum.site import Site
@@ -105,7 +105,7 @@ def _steered(
             strained.add(query.name)
     for area, wanted in asked.items():
         # Steering holds back in the first rounds, so they would make a tight query look free.
-        heard_round = -(2**31) if area in in_refuge else FIRST_ROUNDS
+        heard_round = -FOREVER if area in in_refuge else FIRST_ROUNDS
         situation = Situation(FIRST_ROUNDS, heard_round, wanted, strained, {})
         orders = steer(site, plan, Orders(area), situation)
         for recipe in orders.recipes:
@@ -176,7 +176,8 @@ class _ExpectedSums:
         cell, group = np.divmod(pairs, len(group_size))
         mixed = inside * (1 - inside / group_size[group])
         mix = self._mixes[number]
-        pieces = (1 + group_size[group] * mix.detail / 256) * (inside / group_size[group]) ** 2
+        pieces = 1 + group_size[group] * mix.detail / DETAIL_SENSORS
+        pieces = pieces * (inside / group_size[group]) ** 2
         rounding = (4**mix.shift - 1) / 12 * channel.step**2 * pieces
         variance = spread(channel) ** 2 * _total_variance(mixed) + rounding
         return np.bincount(cell, variance, region.cell_count).astype(np.float64)

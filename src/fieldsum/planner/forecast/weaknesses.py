@@ -18,11 +18,14 @@ from fieldsum.site import Site
 from fieldsum.units import HOUR_S
 
 LISTED = 3
+"""The most relays that are named for being the only way out."""
 WEAK_UPLINK = 0.5
 WORTH_NAMING = 5
 """A relay is named only if at least this many sensors depend on it."""
 CROWDED_BRANCH = 400
+"""More sensors than this behind one root are reported."""
 FAIR_WITH_SLACK = 0.8 * FAIRNESS
+"""A sensor that usually needs so many times the median will often reach its allowance."""
 
 
 class Weakness(NamedTuple):

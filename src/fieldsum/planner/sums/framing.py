@@ -16,7 +16,7 @@ from fieldsum.planner.layout import NO_PROBE
 from fieldsum.planner.sums.demand import Demand
 from fieldsum.planner.sums.recipes import MAX_TALLIES, installed_mix, tallies_for
 from fieldsum.planner.sums.zones import Zoning, share_borders
-from fieldsum.protocol.recipe import FIRST_FACTOR, Mix, Tally
+from fieldsum.protocol.recipe import DETAIL_SENSORS, FIRST_FACTOR, Mix, Tally
 from fieldsum.query.members import Members
 from fieldsum.query.model import COUNTING, Query
 from fieldsum.site import Site
@@ -43,7 +43,8 @@ class Framer:
         self._ground_a_sensor_m2 = _ground_a_sensor_m2(self._xy)
         self._carries = np.array([site.carries[channel.name] for channel in site.channels])
         self._mixes = [installed_mix(channel, demand) for channel in site.channels]
-        self._detail: Floats = np.array([mix.detail for mix in self._mixes]) @ self._carries / 256
+        details = np.array([mix.detail for mix in self._mixes])
+        self._detail: Floats = details @ self._carries / DETAIL_SENSORS
         self._counted: dict[int, list[tuple[Query, Members]]] = defaultdict(list)
         for query, region in demand.asked:
             if query.aggregate in COUNTING:

@@ -17,11 +17,14 @@ from fieldsum.units import HOUR_S
 DETAIL = 3
 """Enough for a quiet field; steering adds more in a storm. See journal/how-many-sums.md."""
 MAX_TALLIES = 8
+"""In one recipe."""
 MAX_ROUNDING, COUNTED_ROUNDING = 0.03, 0.004
 """The coarsest unit of a rounded sum, as a share of the range; less if readings are counted."""
 MAX_UNIT_STEPS = 16
 """A range may be far wider than any weather. Then the step says more about what will be asked."""
 FAIRNESS = 3
+"""The fifth promise: no sensor sends over so many times the median. See
+journal/the-allowance.md."""
 
 
 def seat_mask(chosen: Flags) -> int:

@@ -15,6 +15,7 @@ from fieldsum.query.model import COUNTING, Query
 from fieldsum.site import Channel, Site
 
 EVERY = np.array([1, 2, 4, 8])
+"""A probe is read once in one of these numbers of rounds."""
 SPARED_SLACK, SLACK_POWER = 0.6, 1.65
 """Relays may use this share of a power of the coverage that a query can do without. The power
 leaves an exacting query nearly all its slack for lost frames."""
@@ -25,6 +26,7 @@ MOST_SPARED = 0.05
 MARGIN = 0.08
 """Chance moves a day's spending by about this share, so those this near the top are helped too."""
 LEVEL_STEP = 0.005
+"""The level of spending is raised by this share at a time."""
 EXACTING_SPARE = 0.03
 """A sensor in a target that can spare less than this share is not expected to rest."""
 
@@ -73,6 +75,7 @@ class _Probes:
         self.relay_mc: Floats = self.cost_mc / np.where(needed, 1, EVERY[-1])
 
     def rest(self, sensors: Ints, round_mc: Floats, lowest_level_mc: float) -> Ints:
+        """How rarely each sensor samples: enough to spend under a level that queries can bear."""
         members, cost_mc = self._members[sensors], self.cost_mc[sensors]
         spare = np.minimum(self._spare * members.sum(axis=0), self._most)
         spend_mc = round_mc[:, None] - cost_mc[:, None] * (1 - 1 / EVERY[:-1])

@@ -23,6 +23,7 @@ TILE_SENSORS, TILE_ZONE = 40, 16
 LARGE_ZONE = 64
 """Recovery's work grows with the square of a zone, so larger ones are split if there is room."""
 MAX_CLUSTERED = 1200
+"""Ward's method takes quadratic time, so a larger branch is zoned from a sample."""
 
 
 class Zoning:

@@ -17,6 +17,7 @@ from fieldsum.site import Site
 
 LENGTH_BANDS = 24
 LINKS_A_BAND = 40
+"""Links are compared with others of their length, in up to so many bands of at least this size."""
 MOST_NOISE = 0.003
 """That of about 25 test frames each way. Directions that differ by more than this really differ."""
 LEAST_PRR = 0.02
@@ -82,6 +83,7 @@ class Links:
 
 
 def estimate_links(site: Site) -> Links:
+    """Both directions of every pair in the survey, each with a cautious chance and a price."""
     src, dst, prr = (column[site.survey.prr > 0] for column in site.survey)
     count = site.node_count
     pairs, pair = np.unique(

@@ -19,11 +19,13 @@ PASSES = 12
 TEMPERATURE = 0.025
 """As a share of what the busiest sensors spend."""
 MOVE_EXCESS = 0.3
+"""The weakest link that a subtree may be moved to, by `Links.excess`."""
 DEAFER = 0.2
 """How much a move may take from what grandparents overhear."""
 LEAST_GAIN, LEAST_HEAT = 0.05, 0.1
 """What a move must gain, and what must be at stake to try one. A busiest sensor's heat is 1."""
 PLANNED_CHILDREN = 2
+"""One fewer than a sensor can have, which leaves it room to adopt."""
 
 
 def relieve(terrain: Terrain, parent: Ints) -> Ints:

@@ -85,6 +85,7 @@ def draw_outline(terrain: Terrain, ends: Ints, pull: float) -> Outline:
 
 
 def balance(terrain: Terrain, trunks: list[list[int]], pull: float) -> Shares:
+    """Give each sensor to a trunk, so that all trunks would spend about the same."""
     links, tariff, count = terrain.links, terrain.tariff, len(trunks)
     if not trunks:
         seeds = Seeds(np.array([terrain.size]), np.zeros(1, np.int64), np.zeros(1))
@@ -122,6 +123,7 @@ def _outwardness(shares: Shares) -> Floats:
 
 
 def grow(terrain: Terrain, outline: Outline, fork_price: float, triangle_price: float) -> Ints:
+    """Each sensor's parent. Nearest its trunk first, each joins the neighbour that costs least."""
     links, base, (trunks, shares) = terrain.links, terrain.size, outline
     parent = np.full(base + 1, -1)
     owner = shares.owner.copy()

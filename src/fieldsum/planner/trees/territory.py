@@ -22,6 +22,7 @@ from fieldsum.site import Site
 ROOT_EXCESS = 0.4
 """The weakest link to a base that is still worth a branch of its own."""
 MAX_GUESTS = 3
+"""The most areas that have one base as their refuge."""
 AREA_STEPS = 8
 AREA_STEP_HOPS = 1.2
 

@@ -21,6 +21,7 @@ TRUNK_EXCESS, BRACE_EXCESS = 2.0, 0.25
 # What a choice costs, in hops.
 TRUNK_WEAKNESS, TRUNK_PROBE, TRUNK_TRIANGLE, OFF_CENTRE = 15.0, 3.0, 4.0, 2.0
 FORFEIT = 800.0
+"""The price of a trunk that reaches no base: more than any path costs."""
 
 
 def count_roots(terrain: Terrain) -> int:

@@ -28,8 +28,10 @@ from fieldsum.sim.workload import World
 from fieldsum.site import Site
 
 REMINDER_S = 0.5
+"""Promises are repeated this often, so that a host which is only waiting is not given up on."""
 PATIENCE_S = 4.0
-"""Real seconds of silence after which a neighbour is dead. Longer than it would wait for a base."""
+"""Real seconds of silence after which a neighbour is dead. Longer than it would wait for a base.
+See journal/splitting-the-field.md."""
 STRIDES_PER_ROUND = 200
 """However far behind a host is, it reads its post and tries a silent base this often."""
 NAP_S = 0.02

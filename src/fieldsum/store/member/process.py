@@ -30,7 +30,9 @@ _ABOUT_A_PEER = re.compile(rb" - [cr]id:\d+ - ")
 _LEAST_FREE_MB = 32
 _RETRY_S = 0.5
 _SETTLE_S = 3.0
+"""For the server to finish rewriting its files after a start: see `scrub`."""
 _SCRUB_EVERY_S = 2.0
+"""One file is checked each time. See journal/noticing-a-damaged-disk.md."""
 
 
 class UnreadableDiskError(FieldsumError):
