@@ -16,7 +16,7 @@ from fieldsum.clock import Clock
 from fieldsum.planner.forecast import admission
 from fieldsum.planner.forecast.outlook import battery_years
 from tests.api.running import MEAN, NOW_ROUND, answer, install, site_config
-from tests.store.running import PATIENCE_S
+from tests.store.running import PATIENCE_S, interrupt
 
 SQL = {"sql": "SELECT AVG(level) FROM sensors"}
 KEY = {"Idempotency-Key": "once"}
@@ -52,19 +52,6 @@ async def start(config, store):
             return Server(service, await stack.enter_async_context(http))
 
         yield start_server
-
-
-def interrupt(owner, method, interruption):
-    """The next call of the method is held up until `interruption` has run. Returns its result."""
-    original, outcome = getattr(owner, method), asyncio.Future()
-
-    async def held_up(*arguments, **options):
-        setattr(owner, method, original)
-        outcome.set_result(await interruption())
-        return await original(*arguments, **options)
-
-    setattr(owner, method, held_up)
-    return outcome
 
 
 async def test_one_key_sent_to_two_servers_is_created_by_only_one(start):

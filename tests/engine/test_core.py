@@ -148,6 +148,34 @@ def test_stranded_sums_revise_only_the_queries_that_gain_from_them(story, rounds
     assert [len(story.answers(name, 3)) for name in ("all", "west")] == [2, 1]
 
 
+def frames_of(story, area, round_, readings):
+    """The area's frames that hold just so many readings, and all its other deliveries."""
+    *frames, closing = story.recording.deliveries[area, round_]
+    small = [
+        f for f in frames if decode_sections(f.payload, round_)[0].roll.bit_count() == readings
+    ]
+    return small, [*(frame for frame in frames if frame not in small), closing]
+
+
+def test_small_late_gains_add_up_though_the_round_is_solved_again_between_them(story):
+    """Each is 2 of the 49 sensors in the east, and a revision takes 3."""
+    story.play(range(3))
+    (first, second), rest = frames_of(story, story.east, 3, readings=2)
+    for delivery in rest:
+        story.engine.deliver(delivery)
+    story.play([3], story.west)
+    story.engine.deliver(first)
+    story.engine.save_query(mean("new", from_round=3))
+    story.play([4, 5, 6])
+    assert [len(story.answers(name, 3)) for name in ("east", "new")] == [1, 1]
+
+    story.engine.crash()
+    story.engine.restart(7 * ROUND_S)
+    story.engine.deliver(second)
+    story.play([7])
+    assert [len(story.answers(name, 3)) for name in ("east", "new")] == [2, 1]
+
+
 @pytest.mark.parametrize("wrong_round", [5, 1000])
 def test_a_base_whose_clock_was_briefly_ahead_is_still_waited_for(story, wrong_round):
     story.play(range(3))

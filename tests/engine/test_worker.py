@@ -3,6 +3,7 @@
 import asyncio
 import time
 from contextlib import asynccontextmanager, suppress
+from functools import partial
 
 import pytest
 
@@ -13,6 +14,7 @@ from fieldsum.engine.live.crew import share
 from fieldsum.engine.live.history import TooMuchHistoryError, answer_past
 from fieldsum.engine.live.worker import Worker
 from tests.engine.recording import ROUND_S, mean, recording
+from tests.store.running import interrupt, until
 
 POLL_S = 0.05
 
@@ -29,8 +31,15 @@ class HandClock:
     def now_s(self):
         return self.time_s
 
+    def next_round(self, round_s):
+        return int(self.time_s // round_s) + 1
+
     def wall_delay_s(self, until_s):
         return POLL_S
+
+    async def sleep_until(self, until_s):
+        while self.time_s < until_s:
+            await asyncio.sleep(POLL_S)
 
 
 class Live:
@@ -45,7 +54,7 @@ class Live:
             worker = Worker(config, index, store, self.recording.site, self.recording.plan)
             task = asyncio.create_task(worker.run())
             try:
-                yield
+                yield store
             finally:
                 task.cancel()
                 with suppress(asyncio.CancelledError):
@@ -128,6 +137,24 @@ async def test_a_cancellation_holds_though_the_watch_on_queries_lags(live, monke
             await live.deliver(round_)
             await live.answers("all", round_)
     assert not await live.store.answers.history("west", 2, 3)
+
+
+async def test_a_cancellation_whose_write_stalls_spares_the_round_answered_meanwhile(live):
+    queries = live.store.queries
+    async with live.worker():
+        await live.play(range(2))
+        interrupt(queries._log, "extend", partial(live.play, [2]))
+        ended = await queries.cancel("west", partial(live.clock.next_round, ROUND_S))
+    assert ended.until_round == 3
+
+
+async def test_the_answers_of_an_open_round_do_not_wait_for_the_queries(live, monkeypatch):
+    async with live.worker() as store:
+        await live.play(range(2))
+        live.clock.time_s = 2 * ROUND_S
+        await until(lambda: store.queries._open_round == 2)
+        monkeypatch.setattr(store.queries, "_catch_up", asyncio.Future)
+        await live.play([2])
 
 
 async def test_a_worker_takes_over_the_areas_of_one_that_has_gone(live):

@@ -39,6 +39,19 @@ async def until(condition: Callable[[], object], patience_s: float = 2 * PATIENC
     return outcome
 
 
+def interrupt(owner, method, interruption):
+    """The next call of the method is held up until `interruption` has run. Returns its result."""
+    original, outcome = getattr(owner, method), asyncio.Future()
+
+    async def held_up(*arguments, **options):
+        setattr(owner, method, original)
+        outcome.set_result(await interruption())
+        return await original(*arguments, **options)
+
+    setattr(owner, method, held_up)
+    return outcome
+
+
 def make_config(folder: Path, members: int = 1, **changes) -> Config:
     store = local_store(iter(free_ports(3 * members)), members)
     settings = {"site": folder / "site", "clock": Clock(time.time()), "store": store}

@@ -4,6 +4,7 @@ import asyncio
 import shutil
 import signal
 import subprocess
+from collections import defaultdict
 from contextlib import asynccontextmanager
 from functools import partial
 from itertools import combinations
@@ -18,7 +19,7 @@ from fieldsum.ports import free_ports
 from fieldsum.store import Store, StoreUnavailableError
 from fieldsum.store.connection import OVERSEER, USER
 from fieldsum.store.link import Link
-from fieldsum.store.member import raft_logs
+from fieldsum.store.member import elections, raft_logs
 from fieldsum.store.member.cold_start import latecomer, logs_to_drop
 from fieldsum.store.member.reports import Disk, Report, fetch_report, serve_reports
 from fieldsum.store.member.server import member_folder, server_command
@@ -133,6 +134,29 @@ async def test_a_leader_that_wakes_from_a_pause_is_not_believed(trio, monkeypatc
         await asyncio.sleep(0.1)
         trio.signal(leader, signal.SIGCONT)
         assert await latest == answer(20)
+
+
+async def test_a_leader_that_is_not_heard_is_voted_on_before_the_servers_would_think_of_it(
+    trio, monkeypatch
+):
+    """The servers hear it all along, so no timer of theirs can be the cause."""
+    reports_in, terms = elections.raft_reports, defaultdict(set)
+
+    def without_leaders(reply):
+        for group, report in reports_in(reply).items():
+            terms[group] |= {report.term} if report.leads else set()
+        return {group: report for group, report in reports_in(reply).items() if not report.leads}
+
+    monkeypatch.setattr(elections, "raft_reports", without_leaders)
+    monkeypatch.setattr(elections, "_CALLED_AFTER_POLLS", range(2, 1000, 2))
+    calling = asyncio.create_task(
+        elections.call_elections(trio.config, trio.config.store.members[A])
+    )
+    await until(lambda: terms and all(len(led_in) > 1 for led_in in terms.values()))
+    calling.cancel()
+    await asyncio.wait([calling])
+    await publish(trio.store, [20])
+    assert await stored_rounds(trio.store) == list(range(21))
 
 
 async def test_a_machine_that_is_gone_for_good_is_replaced_at_another_address(trio, tmp_path):

@@ -39,6 +39,14 @@ async def test_a_name_stays_taken_after_its_query_is_cancelled(store, rival):
         await store.queries.save(QUERY)
 
 
+async def test_a_cancellation_by_a_slow_clock_spares_every_round_that_is_open(store, rival):
+    await store.queries.save(QUERY)
+    await asyncio.gather(store.queries.open_round(8), rival.queries.open_round(5))
+    assert (await rival.queries.cancel(QUERY.name, lambda: 7)).until_round == 9
+    await store.queries.open_round(9)
+    assert not store.queries.known[QUERY.name].is_due(9)
+
+
 async def test_a_watcher_sees_queries_come_and_go(store, rival):
     async with aclosing(store.queries.watch()) as watch:
         assert await anext(watch) == []

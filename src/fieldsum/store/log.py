@@ -32,6 +32,7 @@ _READERS = 8
 _PAGE_BYTES = 8_000_000
 _WRONG_LAST_SEQUENCE = (10071, 10164)
 _EXPECTED = "Nats-Expected-Last-Subject-Sequence"
+_EXPECTED_END = "Nats-Expected-Last-Sequence"
 _FOLLOWS = "Follows"
 _BARRIER = "barrier"
 _POLL_S = 1.0
@@ -68,15 +69,18 @@ class Log:
         """Returns once a quorum has it on disk. A `name` seen in the last minutes is skipped."""
         return await self._write(subject, data, {"Nats-Msg-Id": name} if name else {})
 
-    async def extend(self, subject: str, data: bytes, last: Record | None) -> Record:
-        """Append only if `last` is still the subject's last record.
+    async def extend(
+        self, subject: str, data: bytes, last: Record | None, stream_ends_at: int | None = None
+    ) -> Record:
+        """Append only if `last` is still the subject's last record, and the stream ends as given.
 
         `ConflictError` may also mean that this very write was saved, and its first reply lost.
         """
-        follows = last.link if last else ""
-        headers = {_EXPECTED: str(last.cursor if last else 0)}
-        cursor = await self._write(subject, data, headers | ({_FOLLOWS: follows} if last else {}))
-        return Record(subject, cursor, data, follows)
+        headers = {_EXPECTED: str(last.cursor), _FOLLOWS: last.link} if last else {_EXPECTED: "0"}
+        if stream_ends_at is not None:
+            headers[_EXPECTED_END] = str(stream_ends_at)
+        cursor = await self._write(subject, data, headers)
+        return Record(subject, cursor, data, headers.get(_FOLLOWS, ""))
 
     async def swap(self, subject: str, data: bytes, last: int) -> int:
         """As `extend`, for streams that keep only the latest record, and so no chain."""

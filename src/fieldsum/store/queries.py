@@ -1,4 +1,9 @@
-"""Standing queries: one chain of records, each the whole new state of some queries."""
+"""Standing queries: one chain of records, each the whole new state of some queries.
+
+Beside it is a chain of *open* rounds, which orders cancellations and answers. A round is opened
+before any of its answers is published. A cancellation spares every open round, and is taken only if
+none was opened since it looked. See journal/fencing-a-cancellation.md.
+"""
 
 import asyncio
 import dataclasses
@@ -14,6 +19,7 @@ from fieldsum.store.link import insist
 from fieldsum.store.log import Log, Record
 
 _SUBJECT = "queries"
+_OPEN_ROUND = "open-round"
 
 
 class Saved(NamedTuple):
@@ -41,7 +47,8 @@ class Queries:
         self._by_name: dict[str, Query] = {}
         self._names_of_key: dict[str, list[str]] = {}
         self._call_of_key: dict[str, str | None] = {}
-        self._writing = asyncio.Lock()
+        self._open_round = -1
+        self._writing, self._opening = asyncio.Lock(), asyncio.Lock()
 
     @property
     def known(self) -> Mapping[str, Query]:
@@ -76,23 +83,30 @@ class Queries:
                     return Saved(list(queries), created=True)
 
     async def cancel(self, name: str, next_round: Callable[[], int]) -> Query | None:
-        """End a query as the next round starts, unless it ends sooner. None if there is none.
-
-        The round is read at the last moment. A call that an outage has held up would otherwise
-        backdate the end that its own repeat has acknowledged meanwhile.
-        """
+        """End a query as the next round starts, unless it ends sooner. None if there is none."""
         while True:
-            await self._catch_up()
+            barrier = await self._catch_up()
+            opened = (await self._log.heads([_OPEN_ROUND], barrier)).get(_OPEN_ROUND)
             async with self._writing:
-                query, until_round = self._by_name.get(name), next_round()
+                query, until_round = self._by_name.get(name), max(next_round(), _round(opened) + 1)
                 if not query or (
                     query.until_round is not None and query.until_round <= until_round
                 ):
                     return query
                 ended = dataclasses.replace(query, until_round=until_round)
                 with suppress(ConflictError):
-                    await self._write([ended])
+                    await self._write([ended], stream_ends_at=barrier)
                     return ended
+
+    async def open_round(self, round_: int) -> None:
+        """From now on, a query that `known` shows as due in this round or before it stays so.
+
+        One process writes for all, and each asks the store only once a round.
+        """
+        while self._open_round < round_:
+            async with self._opening:
+                if self._open_round < round_:
+                    await self._try_to_open(round_)
 
     async def all(self) -> list[Query]:
         """Every query ever acknowledged, oldest first. Cancelled ones have an `until_round`."""
@@ -121,18 +135,34 @@ class Queries:
     def _cursor(self) -> int:
         return self._last.cursor if self._last else 0
 
-    async def _catch_up(self) -> None:
-        if head := await self._log.head(_SUBJECT):
+    async def _catch_up(self) -> int:
+        """Returns a cursor of the stream, up to which nothing is missing."""
+        barrier = await self._log.barrier()
+        if head := (await self._log.heads([_SUBJECT], barrier)).get(_SUBJECT):
             self._apply(await self._log.read(_SUBJECT, self._cursor, head.cursor))
+        return barrier
+
+    async def _try_to_open(self, round_: int) -> None:
+        opened = await self._log.head(_OPEN_ROUND)
+        with suppress(ConflictError):
+            if _round(opened) < round_:
+                opened = await self._log.extend(_OPEN_ROUND, b"%d" % round_, opened)
+            await self._catch_up()
+            self._open_round = _round(opened)
 
     def _with_key(self, key: str) -> list[Query]:
         return [self._by_name[name] for name in self._names_of_key.get(key, ())]
 
     async def _write(
-        self, queries: Sequence[Query], key: str | None = None, call: str | None = None
+        self,
+        queries: Sequence[Query],
+        key: str | None = None,
+        call: str | None = None,
+        stream_ends_at: int | None = None,
     ) -> None:
         entry = {"key": key, "call": call, "queries": [query.to_json() for query in queries]}
-        self._apply([await self._log.extend(_SUBJECT, json.dumps(entry).encode(), self._last)])
+        data = json.dumps(entry).encode()
+        self._apply([await self._log.extend(_SUBJECT, data, self._last, stream_ends_at)])
 
     def _apply(self, records: list[Record]) -> None:
         for record in records:
@@ -144,3 +174,7 @@ class Queries:
                     self._names_of_key[entry["key"]] = list(queries)
                     self._call_of_key[entry["key"]] = entry.get("call")
                 self._last = record
+
+
+def _round(opened: Record | None) -> int:
+    return int(opened.data) if opened else -1

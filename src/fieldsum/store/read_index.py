@@ -18,9 +18,10 @@ from typing import Any, NamedTuple
 
 from fieldsum.store.link import Link, NotYetError
 
-_ACCOUNT = "$G"
+ACCOUNT = "$G"
 _SERVER = "$SYS.REQ.SERVER"
-_STREAMS = json.dumps({"account": _ACCOUNT, "streams": True}).encode()
+EVERY_MEMBERS_RAFT = f"{_SERVER}.PING.RAFTZ"
+_STREAMS = json.dumps({"account": ACCOUNT, "streams": True}).encode()
 _APPLY_S = 0.001
 
 
@@ -28,6 +29,8 @@ class RaftReport(NamedTuple):
     member: str
     run: str
     """A member has a new one each time that it starts."""
+    peer: str
+    """Its name in Raft's own messages."""
     leads: bool
     term: int
     logged: int
@@ -57,7 +60,7 @@ class ReadIndex:
                 return int(info["state"]["last_seq"])
             if not (group := info.get("cluster", {}).get("raft_group")):
                 raise NotYetError("the member that answered is starting")
-        question = json.dumps({"account": _ACCOUNT, "group": group}).encode()
+        question = json.dumps({"account": ACCOUNT, "group": group}).encode()
         leader = await self._leader(question, timeout_s)
         await self._until_applied(leader, question, timeout_s)
         cursor, self._group = await self._cursor_of(leader, timeout_s), group
@@ -65,7 +68,7 @@ class ReadIndex:
 
     async def _leader(self, question: bytes, timeout_s: float) -> RaftReport:
         reports: dict[str, RaftReport] = {}
-        async with self._overseer.ask(f"{_SERVER}.PING.RAFTZ", question, timeout_s) as next_reply:
+        async with self._overseer.ask(EVERY_MEMBERS_RAFT, question, timeout_s) as next_reply:
             for _ in range(self._members):
                 if report := _raft_report(json.loads((await next_reply()).data)):
                     reports[report.member] = report
@@ -97,10 +100,22 @@ def stream_details(reply: dict[str, Any]) -> dict[str, dict[str, Any]]:
     return {each["name"]: each for account in accounts for each in account.get("stream_detail", ())}
 
 
+def raft_reports(reply: dict[str, Any]) -> dict[str, RaftReport]:
+    """By group, from one member's reply to RAFTZ. It leaves out any that it has yet to join."""
+    return {
+        name: RaftReport(
+            member=reply["server"]["name"],
+            run=reply["server"]["id"],
+            peer=group["id"],
+            leads=group["state"] == "LEADER",
+            term=group["term"],
+            logged=group["pindex"],
+            applied=group["applied"],
+        )
+        for name, group in (reply.get("data") or {}).get(ACCOUNT, {}).items()
+    }
+
+
 def _raft_report(reply: dict[str, Any]) -> RaftReport | None:
-    """None from a member that has yet to join the group."""
-    for group in (reply.get("data") or {}).get(_ACCOUNT, {}).values():
-        member, run = reply["server"]["name"], reply["server"]["id"]
-        leads = group["state"] == "LEADER"
-        return RaftReport(member, run, leads, group["term"], group["pindex"], group["applied"])
-    return None
+    """From the reply to a question about one group."""
+    return next(iter(raft_reports(reply).values()), None)

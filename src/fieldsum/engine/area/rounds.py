@@ -10,7 +10,7 @@ is solved again once some query has gained enough contributors, and only such qu
 
 import math
 from collections import defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping
 
 import numpy as np
 
@@ -210,7 +210,7 @@ class Rounds:
     def _revise(self, round_: int) -> Outcome:
         names = self._owed.pop(round_)
         equations = self._ledger.equations(round_)
-        # Solving marks every sum as counted, so any that came just now must be weighed first.
+        # Sums that came just now are in this solution, so they are weighed with the rest.
         self._attendance.note_late(round_, equations)
         due = [
             entry
@@ -226,9 +226,9 @@ class Rounds:
         return [entry for entry in entries if entry.query.is_due(round_)]
 
     def _solved(
-        self, round_: int, equations: dict[str, Equations], view: RoundView, due: Iterable[Entry]
+        self, round_: int, equations: dict[str, Equations], view: RoundView, due: list[Entry]
     ) -> Outcome:
-        heard = self._attendance.count(round_, equations)
+        heard = self._attendance.count(round_, equations, due)
         fields = {}
         for number, channel in enumerate(self._site.channels):
             mean, bound = view.field(channel.name)

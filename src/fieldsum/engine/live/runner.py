@@ -118,11 +118,8 @@ class Runner:
         after = self._engine.cursor.deliveries
         async with aclosing(self._store.deliveries.follow(self._area, after)) as batches:
             async for delivered in batches:
-                closes = any(delivery.closes_round for delivery in delivered.deliveries)
-                if closes:  # The watch on queries may lag, and miss an acknowledged cancellation.
-                    await self._desk.refresh_queries(self._store)
                 self._inputs.append(partial(self._deliver, delivered))
-                if closes:
+                if any(delivery.closes_round for delivery in delivered.deliveries):
                     self.wake()
 
     async def _follow_mail(self) -> None:
@@ -152,8 +149,8 @@ class Runner:
         return _Turn(wake_s=wake_s, must_catch_up=wake_s <= now_s)
 
     async def _carry_out(self, outcome: Outcome) -> None:
-        store = self._store
-        writes: list[Awaitable[None]] = [self._publish(answer) for answer in outcome.answers]
+        store, answers = self._store, await self._still_due(outcome.answers)
+        writes: list[Awaitable[None]] = [self._publish(answer) for answer in answers]
         writes += [store.mail.post(m.to, m.round, encode_letter(m)) for m in outcome.letters]
         await asyncio.gather(*writes)
         if snapshot := outcome.snapshot:
@@ -165,6 +162,15 @@ class Runner:
         if (round_ := outcome.recall_round) is not None:
             letters = (decode_letter(r.data) for r in await store.mail.around(self._area, round_))
             self._inputs.append(partial(self._engine.recall, round_, letters))
+
+    async def _still_due(self, answers: list[Answer]) -> list[Answer]:
+        """The engine may not have heard of a cancellation, and one may yet be on its way."""
+        if not answers:
+            return []
+        queries = self._store.queries
+        await queries.open_round(max(answer.round for answer in answers))
+        self._desk.take_queries(queries.known.values())
+        return [answer for answer in answers if queries.known[answer.query].is_due(answer.round)]
 
     async def _publish(self, answer: Answer) -> None:
         standing = await self._store.answers.publish(answer)

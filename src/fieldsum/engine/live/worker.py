@@ -3,6 +3,7 @@
 import asyncio
 from collections import deque
 from contextlib import aclosing
+from functools import partial
 
 import structlog
 from threadpoolctl import threadpool_limits
@@ -18,6 +19,7 @@ from fieldsum.planner.plan import Plan
 from fieldsum.processes import run_until_signalled
 from fieldsum.site import Site, load_site
 from fieldsum.store import Store
+from fieldsum.store.link import insist
 
 _RETRY_S = 0.5
 _HANDOVER_ROLL_CALLS = 6
@@ -42,6 +44,7 @@ class Worker:
         try:
             async with asyncio.TaskGroup() as tasks, aclosing(crew.watch()) as roll_calls:
                 tasks.create_task(self._watch_queries())
+                tasks.create_task(self._open_rounds())
                 async for alive in roll_calls:
                     shares.append(share(self._areas, self._config.workers, alive, self._index))
                     mine = set().union(*shares)
@@ -74,6 +77,14 @@ class Worker:
                 self._desk.take_queries(queries)
                 for runner in self._runners.values():
                     runner.wake()
+
+    async def _open_rounds(self) -> None:
+        """As each begins, so that its answers need not wait for the store's ledger."""
+        round_s = self._desk.catalog.site.round_s
+        while True:
+            next_round = self._clock.next_round(round_s)
+            await insist(partial(self._store.queries.open_round, next_round - 1))
+            await self._clock.sleep_until(next_round * round_s)
 
 
 def serve(config: Config, index: int) -> None:

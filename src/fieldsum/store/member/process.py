@@ -16,6 +16,7 @@ from fieldsum.disk import DiskError
 from fieldsum.errors import FieldsumError
 from fieldsum.ports import check_free
 from fieldsum.processes import output, sole_use, spawn, stop
+from fieldsum.store.member.elections import call_elections
 from fieldsum.store.member.gate import Gate
 from fieldsum.store.member.reports import serve_reports
 from fieldsum.store.member.scrub import Scrubber
@@ -59,7 +60,11 @@ async def run_member(config: Config, index: int) -> None:
             unreadable = False
             while True:
                 await _pass(gate, folder, unreadable)
-                watches = gate.until_stuck(), _until_due_for_rebuilding(gate, member, folder)
+                watches = (
+                    gate.until_stuck(),
+                    _until_due_for_rebuilding(gate, member, folder),
+                    call_elections(config, member),
+                )
                 try:
                     await _run_server(command, heap_mb, *map(asyncio.create_task, watches))
                     unreadable = False
