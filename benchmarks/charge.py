@@ -1,72 +1,66 @@
 """Where the charge goes, and who is heard: the network alone, without recovery.
 
-    python benchmarks/charge.py WORKLOAD [--rounds N]
+    python -m benchmarks.charge WORKLOAD [--rounds N]
 
 The engine's only part here is to move an area whose base is silent. Backhaul never fails.
 """
 
 import argparse
 from collections import Counter, defaultdict
-from pathlib import Path
+from itertools import chain
 
 import numpy as np
 
-from fieldsum.node.sensor import Sensor
+from benchmarks.workloads import named_workload
 from fieldsum.planner.install import make_plan
 from fieldsum.planner.steering import Situation, steer
 from fieldsum.protocol import frames
 from fieldsum.protocol.backhaul import Delivery, Orders
 from fieldsum.protocol.sums import decode_rolls
-from fieldsum.sim.field import Field
 from fieldsum.sim.meter import RoundLog
-from fieldsum.sim.workload import Workload, load_workload
-from fieldsum.station.core import Station
+from fieldsum.sim.network import Network
+from fieldsum.sim.workload import Workload
 from fieldsum.units import HOUR_S, MC_PER_MAH, YEAR_S
 
-SECRET = b"benchmark"
+AFTER_CLOSING = 0.865
+"""Of a round: every tree has closed, and no door has opened."""
 KINDS = ("sums", "again", "ask", "notice", "knock")
 
 
-class Network:
+class Account:
+    """Runs the network, and counts what each sensor sends and what each base hears."""
+
     def __init__(self, workload: Workload) -> None:
         self.site = site = workload.site
         self.plan = make_plan(site, workload.queries)
         self.orders = {base: Orders(base) for base in site.bases}
-        self.stations: dict[int, Station] = {}
         self.closed = dict.fromkeys(site.bases, -1)
         self.on_time, self.late = Counter[int](), Counter[int]()
         self.logs: list[RoundLog] = []
         self.sent = np.zeros((site.node_count, len(KINDS), 2))
         """Frames and bytes of each kind, by sender."""
         self._last_sums: dict[int, int] = defaultdict(lambda: -1)
-        self.field = Field(site, workload.world, self._sensor, self._base, self.logs.append)
-        for radio in self.field.radios.values():
+        self._network = Network(site, workload.world, self.plan)
+        for radio in self._network.field.radios.values():
             radio.is_watched = True
-        self.field.on_step = self._note
+        self._network.field.on_step = self._note
 
     def run(self, rounds: int) -> None:
         for round_ in range(rounds):
-            self.field.run_until((round_ + 0.865) * self.site.round_s)
+            self._run_until(round_ + AFTER_CLOSING)
             for area, orders in self.orders.items():
                 situation = Situation(round_, self.closed[area], [], [], {})
-                self.orders[area] = steer(self.site, self.plan, orders, situation)
-            for base in self.stations:
-                self._give_orders(base)
-        self.field.run_until(rounds * self.site.round_s)
+                orders = self.orders[area] = steer(self.site, self.plan, orders, situation)
+                refuge = self.plan.refuge(area)
+                bases = (area, refuge.base) if refuge else (area,)
+                self._network.obey({base: [orders] for base in bases})
+        self._run_until(rounds)
 
-    def _sensor(self, node, board):
-        return Sensor(self.plan.sensor_kit(node, SECRET), board)
-
-    def _base(self, node):
-        self.stations[node] = Station(self.plan.base_kit(node, SECRET), self._deliver)
-        self._give_orders(node)
-        return self.stations[node]
-
-    def _give_orders(self, base: int) -> None:
-        for area, orders in self.orders.items():
-            refuge = self.plan.refuge(area)
-            if area == base or (refuge and refuge.base == base):
-                self.stations[base].obey(orders)
+    def _run_until(self, rounds: float) -> None:
+        news = self._network.advance(rounds * self.site.round_s, {}, ())
+        self.logs += news.logs
+        for delivery in chain.from_iterable(news.deliveries.values()):
+            self._deliver(delivery)
 
     def _deliver(self, delivery: Delivery) -> None:
         if not delivery.closes_round:
@@ -85,14 +79,14 @@ class Network:
             self.sent[sent.sender, 0 if first else kind + 1] += 1, len(sent.frame)
 
 
-def report(network: Network) -> None:
-    site, logs, radio = network.site, network.logs, network.site.radio
+def report(account: Account) -> None:
+    site, logs, radio = account.site, account.logs, account.site.radio
     sensors, rounds = site.sensor_count, len(logs)
     hours = rounds * site.round_s / HOUR_S
-    heard = np.array([network.on_time[r] for r in range(rounds)]) / sensors
+    heard = np.array([account.on_time[r] for r in range(rounds)]) / sensors
     print("heard in time, % by round:", " ".join(f"{100 * share:.0f}" for share in heard))
-    print(f"heard: {heard.mean():.2%} in time, {network.late.total() / sensors / rounds:.2%} late")
-    each = network.sent[:sensors, :, 0].mean(0) / hours
+    print(f"heard: {heard.mean():.2%} in time, {account.late.total() / sensors / rounds:.2%} late")
+    each = account.sent[:sensors, :, 0].mean(0) / hours
     kinds = ", ".join(f"{kind} {count:.2f}" for kind, count in zip(KINDS, each, strict=True))
     print(f"messages a sensor-hour: {each.sum():.2f} ({kinds})")
 
@@ -106,7 +100,7 @@ def report(network: Network) -> None:
     columns = ("sensor", "total", "sleep", "probes", "listen", *KINDS, "bytes")
     print(*(f"{column:>6}" for column in columns))
     for sensor in [*np.argsort(-charge)[:8], np.argsort(charge)[sensors // 2]]:
-        count, size = network.sent[sensor].T
+        count, size = account.sent[sensor].T
         sending = (count * radio.frame_s + size * radio.byte_s) * radio.tx_ma / rounds
         sleep = site.round_s * radio.sleep_ua / 1000
         row = [charge[sensor], sleep, probes[sensor], listening[sensor], *sending]
@@ -115,10 +109,10 @@ def report(network: Network) -> None:
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("workload", type=Path)
+    parser.add_argument("workload", help="an example's name, or a folder")
     parser.add_argument("--rounds", type=int)
     args = parser.parse_args()
-    loaded = load_workload(args.workload)
-    simulated = Network(loaded)
-    simulated.run(args.rounds or loaded.world.rounds)
-    report(simulated)
+    loaded = named_workload(args.workload)
+    account = Account(loaded)
+    account.run(args.rounds or loaded.world.rounds)
+    report(account)

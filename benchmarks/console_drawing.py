@@ -1,6 +1,6 @@
 """How smoothly the console draws, against the two ways that Leaflet offers of its own.
 
-    python benchmarks/console_drawing.py 'http://127.0.0.1:8080/#token=TOKEN'
+    python -m benchmarks.console_drawing 'http://127.0.0.1:8080/#token=TOKEN'
 
 Point it at a running `fieldsum demo`. Each figure is the time from one frame to the next while the
 map shows a new round, or is dragged, on every frame: 16.7 ms is 60 frames a second.

@@ -1,4 +1,7 @@
-"""Bytes and time to store an answer's contributors, four ways. journal/packing-contributors.md"""
+"""Bytes and time to store an answer's contributors, four ways (journal/packing-contributors.md).
+
+python -m benchmarks.contributors
+"""
 
 import json
 import timeit

@@ -17,7 +17,7 @@ from pathlib import Path
 import numpy as np
 from threadpoolctl import threadpool_limits
 
-from benchmarks.national.check import PROMISED_SHARE, bounds_held
+from benchmarks.truth import PROMISED_SHARE, bounds_held
 from fieldsum.engine.local import LocalEngine
 from fieldsum.planner.codec import decode_plan, encode_plan
 from fieldsum.sim.examples.build import make_workload

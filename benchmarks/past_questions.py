@@ -11,7 +11,7 @@ import argparse
 import numpy as np
 from threadpoolctl import threadpool_limits
 
-from benchmarks.national.check import bounds_held
+from benchmarks.truth import bounds_held
 from benchmarks.workloads import named_workload
 from fieldsum.engine.answers.merge import merge
 from fieldsum.engine.area.ledger import Ledger

@@ -17,7 +17,7 @@ from dataclasses import replace
 from pathlib import Path
 from typing import NamedTuple
 
-from benchmarks.national.check import LEAST_ANSWERED, PROMISED_SHARE, bounds_held
+from benchmarks.truth import LEAST_ANSWERED, PROMISED_SHARE, bounds_held
 from fieldsum.query.model import Answer
 from fieldsum.sim.examples.catalogue import write_example
 from fieldsum.sim.workload import load_workload, save_workload

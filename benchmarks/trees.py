@@ -1,18 +1,18 @@
 """Rival shapes of tree, each run by the real nodes on the simulated radio, without an engine.
 
-    python benchmarks/trees.py WORKLOAD [--rounds N] [--only NAME ...]
+    python -m benchmarks.trees WORKLOAD [--rounds N] [--only NAME ...]
 
 The first rounds, in which a new network sends extra sums, are left out. `rotated` is the life of
 the average root: no rotation of relay duty can beat it, because every root is already in use.
 """
 
 import argparse
-from pathlib import Path
 
 import numpy as np
 from scipy.sparse import csr_array
 from scipy.sparse.csgraph import dijkstra
 
+from benchmarks.workloads import named_workload
 from fieldsum.planner.energy import Tariff
 from fieldsum.planner.forecast.outlook import outlook
 from fieldsum.planner.install import make_plan
@@ -21,7 +21,6 @@ from fieldsum.planner.trees.relief import relieve
 from fieldsum.protocol.recipe import FIRST_ROUNDS
 from fieldsum.protocol.sums import decode_rolls
 from fieldsum.sim.network import Network
-from fieldsum.sim.workload import load_workload
 
 
 def shortest_paths(terrain):
@@ -94,11 +93,11 @@ def race(workload, router, rounds):
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("workload", type=Path)
+    parser.add_argument("workload", help="an example's name, or a folder")
     parser.add_argument("--rounds", type=int)
     parser.add_argument("--only", nargs="+", choices=ROUTERS, default=ROUTERS)
     args = parser.parse_args()
-    loaded = load_workload(args.workload)
+    loaded = named_workload(args.workload)
     for name in args.only:
         figures = race(loaded, ROUTERS[name], args.rounds or loaded.world.rounds)
         print(f"{name:15}", *(f"{key} {value}" for key, value in figures.items()), sep="  ")

@@ -3,7 +3,7 @@
 The first battery to die belongs to a relay, so the trees decide the number that matters most. They
 also decide who is heard, because the hourly allowance leaves few frames for asking again.
 
-`python benchmarks/trees.py WORKLOAD --rounds 60` runs each design on the real nodes. On `calm`
+`python -m benchmarks.trees WORKLOAD --rounds 60` runs each design on the real nodes. On `calm`
 (seed 1) at commit f688559, over rounds 12 to 59:
 
 | design | hops | largest branch | heard | worst round | messages an hour | first battery |

@@ -1,6 +1,6 @@
 # Where the charge goes
 
-Ten years allows 14.4 mC a round. `python benchmarks/charge.py WORKLOAD` gives this account. It is of
+Ten years allows 14.4 mC a round. `python -m benchmarks.charge WORKLOAD` gives this account. It is of
 a whole calm day, seed 1, before the trees were levelled, and without steering.
 
 | mC a round | the busiest sensor | the mean of the busiest eight | the median sensor |

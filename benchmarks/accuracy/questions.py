@@ -1,13 +1,11 @@
-"""Questions that nobody planned for, and the true answer to any question."""
+"""Questions that nobody planned for."""
 
 from dataclasses import replace
 
 import numpy as np
 
-from fieldsum.query.members import Members, threshold_steps
-from fieldsum.query.model import COUNTING, Query
+from fieldsum.query.model import Query
 from fieldsum.sim.workload import Workload
-from fieldsum.site import Site
 
 CONFIDENCES = (0.9, 0.95, 0.99)
 
@@ -37,21 +35,3 @@ def unplanned(workload: Workload) -> list[Query]:
                     box = (x - reach_m, y - reach_m, x + reach_m, y + reach_m)
                     queries.append(replace(asked, box=box, **kind))
     return [replace(query, name=f"unplanned-{k}") for k, query in enumerate(queries)]
-
-
-def truth(site: Site, query: Query, region: Members, readings: np.ndarray) -> np.ndarray:
-    """By cell, from the members' readings; NaN for a cell that has none."""
-    read = ~np.isnan(readings)
-    values, cell = readings[read], region.cell[read]
-    channel = site.channel(query.channel)
-    if query.aggregate in COUNTING:
-        steps = np.round((values - channel.min) / channel.step)
-        return np.array([(steps > threshold_steps(channel, query.threshold)).sum()])
-    if query.aggregate in ("mean", "map"):
-        with np.errstate(invalid="ignore"):
-            count = np.bincount(cell, minlength=region.cell_count)
-            return np.bincount(cell, values, region.cell_count) / count
-    if query.aggregate == "sum":
-        return np.array([values.sum()])
-    quantile = {"min": 0, "max": 1}.get(query.aggregate, query.quantile)
-    return np.array([np.quantile(values, quantile) if len(values) else np.nan])

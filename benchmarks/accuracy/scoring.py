@@ -8,7 +8,7 @@ import numpy as np
 import pandas as pd
 
 from benchmarks.accuracy.gathering import Round
-from benchmarks.accuracy.questions import truth
+from benchmarks.truth import truth
 from fieldsum.engine.answers.merge import merge
 from fieldsum.engine.area.model import AreaModel
 from fieldsum.planner.plan import Plan

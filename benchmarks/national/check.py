@@ -4,19 +4,12 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable
 from pathlib import Path
 
-import numpy as np
-
 from benchmarks.national.audience import Subscriber
 from benchmarks.national.recording import Recording
-from fieldsum.query.members import members
-from fieldsum.query.model import Answer, Query
-from fieldsum.sim.workload import Readings
-from fieldsum.site import Site, load_site
+from benchmarks.truth import LEAST_ANSWERED, PROMISED_SHARE, bounds_held
+from fieldsum.query.model import Answer
+from fieldsum.site import load_site
 from fieldsum.store import Store
-
-PROMISED_SHARE = 0.95
-LEAST_ANSWERED = 0.95
-"""Refusing everything would be quick, and within every bound."""
 
 
 async def read_answers(store: Store, rounds: int) -> list[Answer]:
@@ -64,31 +57,3 @@ def check_receipts(subscribers: Iterable[Subscriber], answers: list[Answer], rou
                 f"a subscriber to {subscriber.query} got {len(got)} answers, which are not the "
                 f"{len(stored[subscriber.query])} stored"
             )
-
-
-def bounds_held(
-    site: Site, readings: Readings, queries: Iterable[Query], answers: Iterable[Answer]
-) -> float:
-    """The share of the answers with numbers that are within their bound of the truth."""
-    given = defaultdict(list)
-    for answer in answers:
-        if answer.status != "refused":
-            given[answer.query].append(answer)
-    held = [_hold(site, readings[query.channel], query, given[query.name]) for query in queries]
-    return float(np.concatenate(held).mean())
-
-
-def _hold(site: Site, readings: np.ndarray, query: Query, answers: list[Answer]) -> list[bool]:
-    region, held = members(site, query), []
-    for answer in answers:
-        ids = answer.contributors.ids()
-        values = readings[answer.round, ids].astype(float)
-        if query.aggregate == "count_above":
-            truth = np.sum(values > query.threshold + 1e-3 * site.channel(query.channel).step)
-        else:
-            cell, cells = region.cell[np.searchsorted(region.ids, ids)], region.cell_count
-            with np.errstate(invalid="ignore"):
-                truth = np.bincount(cell, values, cells) / np.bincount(cell, None, cells)
-        miss = np.abs(np.array(answer.value, float) - truth)
-        held.append(bool(np.all(np.isnan(truth) | (miss <= np.array(answer.bound, float) + 1e-4))))
-    return held

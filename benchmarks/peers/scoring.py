@@ -3,13 +3,12 @@
 import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 
-from benchmarks.accuracy.questions import truth
 from benchmarks.peers.running import Run
+from benchmarks.truth import holds, is_within, true_readings, truth
 from fieldsum.query.members import members
-from fieldsum.query.model import Answer, Query
+from fieldsum.query.model import Answer
 from fieldsum.sim.meter import FLASH_WRITE_MC
 from fieldsum.sim.workload import Workload
-from fieldsum.site import Site
 from fieldsum.units import MC_PER_MAH, YEAR_S
 
 UNPLANNED_BOXES, UNPLANNED_SIDE_M = 300, 1500
@@ -59,27 +58,16 @@ def _answers(workload: Workload, answers: list[Answer], rounds: range) -> Figure
         query = queries[answer.query]
         region = members(site, query)
         readings = true_readings(site, query, world.readings[query.channel][answer.round])
-        heard = np.where(np.isin(region.ids, answer.contributors.ids()), readings, np.nan)
-        held.append(_within(answer.value, answer.bound, truth(site, query, region, heard)))
+        true = truth(site, query, region, readings)
+        held.append(holds(site, world.readings, query, answer))
         coverage.append(len(answer.contributors) / len(region))
         useful += (
             (answer.revision, answer.status) == (1, "ok")
             and answer.published_s <= (answer.round + 1) * site.round_s
-            and _within(answer.region_value, query.max_error, truth(site, query, region, readings))
+            and is_within(answer.region_value, query.max_error, true)
         )
     due = sum(query.is_due(round_) for query in workload.queries for round_ in rounds)
     return {"useful": useful / due, "bounds_held": np.mean(held), "coverage": np.mean(coverage)}
-
-
-def true_readings(site: Site, query: Query, readings: np.ndarray) -> np.ndarray:
-    """Of the query's members, without the error of single precision."""
-    step = site.channel(query.channel).step
-    return np.round(readings[members(site, query).ids].astype(float) / step) * step
-
-
-def _within(value: object, bound: object, true: np.ndarray) -> bool:
-    close = np.abs(np.array(value, float) - true) <= np.array(bound, float) + 1e-6
-    return bool((close | np.isnan(true)).all())
 
 
 def _field(workload: Workload, fields: dict[str, np.ndarray], rounds: range) -> Figures:

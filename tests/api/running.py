@@ -2,7 +2,6 @@
 
 import asyncio
 import subprocess
-import sys
 import threading
 import time
 from collections.abc import Coroutine, Iterator
@@ -24,10 +23,10 @@ from fieldsum.sim.examples.catalogue import write_example
 from fieldsum.site import Site, load_site
 from fieldsum.store import Store
 from fieldsum.store.member.server import server_command
+from tests.command import FIELDSUM
 from tests.store.running import PATIENCE_S, make_config
 
 NOW_ROUND = 400
-FIELDSUM = Path(sys.executable).with_name("fieldsum")
 
 MEAN = Query(name="mean", aggregate="mean", channel="moisture", max_error=1)
 MAP = Query(name="map", aggregate="map", channel="moisture", cell_m=1000, max_error=3)

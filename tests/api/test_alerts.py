@@ -1,3 +1,5 @@
+"""Alerts on real API servers, from saving one to the calls that its webhook gets."""
+
 import base64
 import hmac
 import json

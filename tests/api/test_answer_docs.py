@@ -4,7 +4,7 @@ import pytest
 
 from fieldsum.api.alerting.schemas import AlertRequest, Notification
 from fieldsum.api.schemas import AnswerRow
-from tests.query.docs import code_blocks
+from tests.docs import code_blocks
 
 
 def test_the_answer_shown_is_one_that_the_api_could_send():

@@ -1,3 +1,5 @@
+"""Reading answers over HTTP: the latest, history in pages, and the feed of changes."""
+
 import pytest
 
 from fieldsum.query.members import members

@@ -5,7 +5,6 @@ import re
 import shlex
 import shutil
 import subprocess
-from pathlib import Path
 
 import pytest
 from typer.testing import CliRunner
@@ -14,30 +13,24 @@ from fieldsum.api.schemas import AnswerRow
 from fieldsum.cli import app
 from fieldsum.ports import free_ports
 from fieldsum.sim.examples.catalogue import write_example
-from tests.api.running import FIELDSUM
-
-DOCS = Path(__file__).parents[2] / "docs"
+from tests.command import live_system
+from tests.docs import DOCS
 
 
 @pytest.fixture(scope="module")
-def exports(tmp_path_factory):
+def environment(tmp_path_factory):
     """The variables that the system tells a newcomer to set."""
     folder = tmp_path_factory.mktemp("live")
     write_example("tiny", folder / "workload", sensors=60)
-    command = [FIELDSUM, "up", folder / "workload", "--data", folder / "data", "--speed", "900"]
-    command += ["--port", str(free_ports(1)[0])]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as system:
-        try:
-            line = next(line for line in system.stdout if "export " in line)
-            yield dict(re.findall(r"(FIELDSUM_\w+)=(\S+)", line))
-        finally:
-            system.terminate()
+    options = "--data", folder / "data", "--speed", 900, "--port", free_ports(1)[0]
+    with live_system(folder / "workload", *options, until="export ") as line:
+        yield dict(re.findall(r"(FIELDSUM_\w+)=(\S+)", line))
 
 
 @pytest.fixture
-def terminal(exports, tmp_path, monkeypatch):
+def terminal(environment, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
-    for name, value in exports.items():
+    for name, value in environment.items():
         monkeypatch.setenv(name, value)
 
 

@@ -1,3 +1,5 @@
+"""Tokens, roles, and what a server refuses when it is asked for too much."""
+
 import asyncio
 import contextlib
 

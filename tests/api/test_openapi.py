@@ -6,7 +6,7 @@ import subprocess
 from hypothesis import given
 from hypothesis import strategies as st
 
-from tests.api.running import FIELDSUM
+from tests.command import FIELDSUM
 from tests.store.running import PATIENCE_S
 
 # A schema cannot say which SQL is sound or which basins there are, so a request that fits it may

@@ -1,3 +1,5 @@
+"""Saving and cancelling queries, and asking about the past."""
+
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest

@@ -1,3 +1,5 @@
+"""An API server that speaks HTTPS."""
+
 import httpx
 import pytest
 from typer.testing import CliRunner

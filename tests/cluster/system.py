@@ -3,7 +3,6 @@
 import os
 import signal
 import subprocess
-import sys
 from contextlib import suppress
 from pathlib import Path
 
@@ -13,23 +12,16 @@ from fieldsum.client import Client
 from fieldsum.cluster.layout import roles
 from fieldsum.config import load_config
 from fieldsum.ports import free_ports
+from tests.command import FIELDSUM
 from tests.store.running import until
 
 TOKEN = "the-token-of-a-test"
-FIELDSUM = [sys.executable, "-m", "fieldsum"]
 
 
 class System:
     def __init__(self, workload: Path, data: Path, *options: str) -> None:
         self.data, [self.port] = data, free_ports(1)
-        self.command = [
-            *FIELDSUM,
-            "up",
-            workload,
-            f"--data={data}",
-            f"--port={self.port}",
-            *options,
-        ]
+        self.command = [FIELDSUM, "up", workload, f"--data={data}", f"--port={self.port}", *options]
         self.client = Client(f"http://127.0.0.1:{self.port}", TOKEN, patience_s=120)
         self._output = data.with_suffix(".log")
 

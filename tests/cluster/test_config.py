@@ -1,13 +1,15 @@
+"""The config file, and the secrets beside it."""
+
 import stat
-from pathlib import Path
 
 import pytest
 
 from fieldsum.cluster.layout import Wishes, amended, roles
 from fieldsum.config import ConfigError, load_config, save_config
+from tests.docs import ROOT
 from tests.store.running import make_config
 
-EXAMPLE = Path(__file__).parents[2] / "deploy" / "fieldsum.toml"
+EXAMPLE = ROOT / "deploy" / "fieldsum.toml"
 
 
 def test_the_shipped_config_names_every_role():

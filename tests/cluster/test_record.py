@@ -1,7 +1,6 @@
 """`fieldsum record`, beside a live system."""
 
 import json
-import subprocess
 
 import numpy as np
 
@@ -9,14 +8,14 @@ from fieldsum.cli.live import prepare
 from fieldsum.cluster.layout import Wishes
 from fieldsum.config import read_config, save_config
 from fieldsum.sim.examples.catalogue import write_example
-from tests.cluster.system import FIELDSUM, System
+from tests.cluster.system import System
+from tests.command import fieldsum
 
 ROUNDS = 3
 
 
 def record(config_path, folder):
-    command = [*FIELDSUM, "record", folder, f"--config={config_path}", f"--rounds={ROUNDS}"]
-    return subprocess.run(command, capture_output=True, text=True)
+    return fieldsum("record", folder, f"--config={config_path}", f"--rounds={ROUNDS}")
 
 
 def keep_radio_logs(config_path):

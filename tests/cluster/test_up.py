@@ -1,3 +1,5 @@
+"""`fieldsum up`: what it keeps when it is killed, and what it refuses to start on."""
+
 import json
 import signal
 import socket
@@ -9,7 +11,8 @@ import pytest
 from fieldsum.cluster.install import first_queries
 from fieldsum.query.model import QueryError
 from fieldsum.sim.examples.catalogue import write_example
-from tests.cluster.system import FIELDSUM, System, living
+from tests.cluster.system import System, living
+from tests.command import FIELDSUM
 from tests.store.running import make_config, until
 
 SQL = "SELECT AVG(moisture) FROM sensors"
@@ -70,7 +73,7 @@ async def test_queries_and_answers_survive_kill_9_of_every_process(workload, tmp
 def test_a_port_in_use_is_named(workload, tmp_path):
     with socket.create_server(("127.0.0.1", 0)) as taken:
         port = taken.getsockname()[1]
-        said = refusal([*FIELDSUM, "up", workload, f"--data={tmp_path}", f"--port={port}"])
+        said = refusal([FIELDSUM, "up", workload, f"--data={tmp_path}", f"--port={port}"])
     assert f"the API cannot listen on 127.0.0.1:{port}: the port is in use" in said
 
 

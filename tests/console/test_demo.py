@@ -1,7 +1,6 @@
 """The console on a whole live system, from the sensors' radios up."""
 
 import re
-import subprocess
 
 import numpy as np
 import pytest
@@ -11,7 +10,7 @@ from fieldsum.cli.live import prepare
 from fieldsum.cluster.layout import Wishes
 from fieldsum.ports import free_ports
 from fieldsum.sim.examples.catalogue import write_example
-from tests.api.running import FIELDSUM
+from tests.command import live_system
 
 SENSORS = 80
 SPEED = 600
@@ -28,12 +27,8 @@ def address(browser, tmp_path_factory):
     write_example("tiny", folder / "workload", sensors=SENSORS, bases=2)
     wishes = Wishes(speed=SPEED, port=free_ports(1)[0], demo=True)
     prepare(folder / "data", folder / "workload", wishes)
-    command = [FIELDSUM, "up", "--data", folder / "data"]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as system:
-        try:
-            yield next(line.split()[1] for line in system.stdout if line.startswith("Console:"))
-        finally:
-            system.terminate()
+    with live_system("--data", folder / "data", until="Console:") as line:
+        yield line.split()[1]
 
 
 @pytest.fixture

@@ -1,3 +1,5 @@
+"""Whether a new query is accepted, loosened or refused."""
+
 import pytest
 
 from fieldsum.planner.forecast.admission import explain

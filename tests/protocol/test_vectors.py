@@ -1,8 +1,5 @@
 """docs/wire-format.md is true: its vectors are what the code sends for the frames it describes."""
 
-import re
-from pathlib import Path
-
 import pytest
 
 from fieldsum.protocol import frames
@@ -11,13 +8,10 @@ from fieldsum.protocol.keys import node_key
 from fieldsum.protocol.notices import Knock, Move, Notice, Slots
 from fieldsum.protocol.recipe import EXACT, ROUNDED, TALLIES, Mix, Recipe, Tally, draw, sum_key
 from fieldsum.protocol.sums import Section, encode_sections
+from tests.docs import code_blocks
 
-PAGE = (Path(__file__).parents[2] / "docs/wire-format.md").read_text()
-LINES = [
-    line.split()
-    for block in re.findall(r"```vector\n(.*?)```", PAGE, re.S)
-    for line in block.splitlines()
-]
+BLOCKS = code_blocks("wire-format.md", "vector")
+LINES = [line.split() for block in BLOCKS for line in block.splitlines()]
 VECTORS = {name: "".join(words) for name, *words in LINES}
 
 SUMS = {

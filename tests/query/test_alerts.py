@@ -1,3 +1,5 @@
+"""When an alert fires and clears, given one answer after another."""
+
 from dataclasses import replace
 
 from hypothesis import given

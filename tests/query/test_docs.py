@@ -5,7 +5,7 @@ import pytest
 from fieldsum.query.grammar import KEYWORDS, LanguageError
 from fieldsum.query.language import parse
 from fieldsum.sim.examples.catalogue import EXAMPLES
-from tests.query.docs import DOCS, code_blocks
+from tests.docs import DOCS, code_blocks
 
 STATEMENTS = [sql for block in code_blocks("language.md", "sql") for sql in block.split(";")[:-1]]
 

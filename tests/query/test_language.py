@@ -1,3 +1,5 @@
+"""Statements in, queries out; and every mistake pointed at."""
+
 import json
 from dataclasses import replace
 

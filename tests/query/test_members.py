@@ -1,3 +1,5 @@
+"""Which sensors a query is about."""
+
 from collections import Counter
 from dataclasses import replace
 

@@ -1,3 +1,5 @@
+"""Queries and answers, as JSON and as the store keeps them."""
+
 import json
 
 import numpy as np

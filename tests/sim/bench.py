@@ -4,6 +4,7 @@ from collections.abc import Callable, Iterable
 from datetime import UTC, datetime
 
 import numpy as np
+from scipy.stats import binom
 
 from fieldsum.protocol.hardware import Board, Listen, Node, Send, Step
 from fieldsum.sim.field import Field
@@ -14,6 +15,7 @@ from fieldsum.site import Channel, Radio, Site, Survey
 
 ROUND_S = 600.0
 ALWAYS = Listen(0, 0.0, 1e9)
+SHORT, LONG = b"s" * 10, b"l" * 100
 
 
 def air_s(size: int) -> float:
@@ -74,6 +76,17 @@ class Scripted:
     @property
     def frames(self):
         return [frame for _, frame in self.heard]
+
+
+def assert_binomial(successes, trials, chance):
+    """Fails by chance once in a million seeds."""
+    low, high = binom.interval(1 - 1e-6, trials, chance)
+    assert low <= successes <= high
+
+
+def talk(count, gap_s, frame=b"x"):
+    """A node that sends so many frames, evenly spaced."""
+    return Scripted([(gap_s * (n + 1), 0, frame) for n in range(count)])
 
 
 class Bench:

@@ -2,25 +2,13 @@
 
 import numpy as np
 import pytest
-from scipy.stats import binom
 
 from fieldsum.protocol.hardware import Listen, Step
 from fieldsum.sim.air import JITTER_S
 from fieldsum.sim.chance import Fades
 from fieldsum.sim.field import HardwareError
 from fieldsum.sim.radio import NEVER
-from tests.sim.bench import ALWAYS, Bench, Scripted, air_s
-
-SHORT, LONG = b"s" * 10, b"l" * 100
-
-
-def assert_binomial(successes, trials, chance):
-    low, high = binom.interval(1 - 1e-6, trials, chance)
-    assert low <= successes <= high
-
-
-def talk(count, gap_s, frame=b"x"):
-    return Scripted([(gap_s * (n + 1), 0, frame) for n in range(count)])
+from tests.sim.bench import ALWAYS, LONG, SHORT, Bench, Scripted, air_s, assert_binomial, talk
 
 
 @pytest.mark.parametrize("fade_share", [0.0, 0.05])

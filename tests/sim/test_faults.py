@@ -1,10 +1,11 @@
+"""What each kind of fault does to a simulated node."""
+
 import numpy as np
 import pytest
 
 from fieldsum.protocol.hardware import Send, Step
 from fieldsum.sim.workload import Fault
-from tests.sim.bench import Bench, Scripted
-from tests.sim.test_air import LONG, assert_binomial, talk
+from tests.sim.bench import LONG, Bench, Scripted, assert_binomial, talk
 
 
 class Diarist:

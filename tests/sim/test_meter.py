@@ -1,3 +1,5 @@
+"""A sensor pays for all that it does, and only once."""
+
 import numpy as np
 import pytest
 

@@ -1,8 +1,6 @@
 """Replays of the real node, base and engine code, through the faults that the backhaul has."""
 
 import json
-import subprocess
-import sys
 from dataclasses import replace
 
 import numpy as np
@@ -14,15 +12,11 @@ from fieldsum.sim.examples.build import make_workload
 from fieldsum.sim.examples.catalogue import example, write_example
 from fieldsum.sim.replay import Replay
 from fieldsum.sim.workload import Fault, load_workload
+from tests.command import fieldsum
 
 ROUND_S = 600
 FILES = ["answers.jsonl", "field.npz", "radio.npz", "stored.jsonl", "sums.npz"]
 TROUBLES = ("deaths", "restarts", "interference", "backhaul_cut", "engine_crash")
-
-
-def fieldsum(*arguments):
-    command = [sys.executable, "-m", "fieldsum", *map(str, arguments)]
-    return subprocess.run(command, capture_output=True, text=True)
 
 
 def contents(folder):

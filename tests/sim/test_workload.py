@@ -1,3 +1,5 @@
+"""Reading a workload, and naming what is wrong with one."""
+
 import json
 import shutil
 

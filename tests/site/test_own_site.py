@@ -12,9 +12,8 @@ from typer.testing import CliRunner
 from fieldsum.cli import app
 from fieldsum.site import SiteError, load_site, save_site
 from fieldsum.site.importing import Sources, import_site
+from tests.docs import DOCS
 from tests.planner.sites import line, placed
-
-DOCS = Path(__file__).parents[2] / "docs"
 
 
 @pytest.fixture

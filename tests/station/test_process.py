@@ -129,7 +129,7 @@ async def test_orders_and_kit_are_kept_for_a_restart_without_the_store(config, j
             assert (await until(answered))[0].outcome == Outcome.STEP
 
 
-def test_a_base_that_cannot_write_stays_silent_and_keeps_what_it_had(journal, capsys):
+def test_a_base_that_cannot_write_stays_silent_and_keeps_what_it_had(journal):
     journal.add(earlier := Delivery(BASE, BASE, 0, 1, b"sums"))
     wire = Wire(RadioSide(PLAN.base_kit(BASE, b"secret"), journal, KEY))
     reply = wire.call(Kind.START, 0.0)

@@ -1,3 +1,5 @@
+"""Backing a live store up, and restoring it."""
+
 import os
 
 import pytest

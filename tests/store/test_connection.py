@@ -1,3 +1,5 @@
+"""Logging in to the store, and staying with a member that is of use."""
+
 import asyncio
 import subprocess
 

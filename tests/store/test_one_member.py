@@ -1,3 +1,5 @@
+"""A store of one member, which has no other to mend itself from."""
+
 import asyncio
 import shutil
 from contextlib import suppress

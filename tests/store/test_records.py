@@ -1,3 +1,5 @@
+"""Queries, answers, deliveries, orders and leases on a real store, with writers that race."""
+
 import asyncio
 import os
 from contextlib import aclosing

@@ -1,3 +1,5 @@
+"""Whose clock a process believes."""
+
 import time
 
 import pytest

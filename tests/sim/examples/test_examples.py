@@ -1,7 +1,6 @@
+"""Each example world is what docs/examples.md says that it is."""
+
 import json
-import subprocess
-import sys
-from pathlib import Path
 
 import numpy as np
 import pyproj
@@ -18,6 +17,7 @@ from fieldsum.sim.examples.spec import Climate
 from fieldsum.sim.examples.storm import Storm
 from fieldsum.sim.examples.weather import Weather
 from fieldsum.sim.workload import load_workload
+from tests.command import fieldsum
 
 
 def hops(workload):
@@ -123,9 +123,9 @@ def test_a_slip_in_a_name_or_a_size_is_explained():
 
 
 def test_the_command_writes_a_workload_and_will_not_overwrite_a_site(tmp_path):
-    command = [Path(sys.executable).with_name("fieldsum"), "example", "tiny", tmp_path]
-    subprocess.run([*command, "--loss", "0.3", "--round-s", "900"], check=True)
-    again = subprocess.run(command, capture_output=True, text=True)
+    first = fieldsum("example", "tiny", tmp_path, "--loss", 0.3, "--round-s", 900)
+    assert first.returncode == 0, first.stderr
+    again = fieldsum("example", "tiny", tmp_path)
     assert again.returncode == 1 and "already holds a site" in again.stderr
     workload = load_workload(tmp_path)
     assert (workload.site.round_s, workload.world.links.prr.max()) == (900, 0.7)

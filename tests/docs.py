@@ -1,7 +1,10 @@
+"""The documents, so that tests can run their examples."""
+
 import re
 from pathlib import Path
 
-DOCS = Path(__file__).parents[2] / "docs"
+ROOT = Path(__file__).parents[1]
+DOCS = ROOT / "docs"
 
 
 def code_blocks(page: str, language: str) -> list[str]:
