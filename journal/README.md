@@ -55,6 +55,7 @@ and are not in this repository. `fieldsum example` writes worlds of our own in t
 
 - [A base and its journal](a-base-and-its-journal.md)
 - [The start gate](the-start-gate.md)
+- [Calling an election](calling-an-election.md)
 - [Noticing a damaged disk](noticing-a-damaged-disk.md)
 - [Reading the latest from any member](reading-the-latest-from-any-member.md)
 - [Three years of answers](three-years-of-answers.md)
@@ -66,6 +67,7 @@ and are not in this repository. `fieldsum example` writes worlds of our own in t
 - [The query language](the-language.md)
 - [Admitting a query](admitting-a-query.md)
 - [Saving a query once](saving-a-query-once.md)
+- [Fencing a cancellation](fencing-a-cancellation.md)
 - [Serving the latest answers quickly, and never stale](serving-the-latest.md)
 - [Fanning answers out to thousands of subscribers](fanning-answers-out.md)
 - [Alerts: judged on bounds, and kept through failover](alerts-that-survive-failover.md)

@@ -84,4 +84,4 @@ pause is the longest that any saw. Twelve trials a row.
 | paused, ours | 7.5 s | 8.5 s |
 
 Nearly all of it is the server's election timer of 4 to 9 s, which cannot be set. A split vote would
-double it and miss the 15 s target; we have not seen one.
+double it and miss the 15 s target. One did, and members now [call the election themselves](calling-an-election.md).

@@ -42,6 +42,13 @@ could choose that name and stop a member, or have it call its own disk unreadabl
 each background task what a peer can put into it, and one connection did stop a member. Lines about a
 connection are no longer read for faults.
 
+## The checksums themselves
+
+An independent check cut the file of checksums short, and flipped a bit of the answers. The file was taken
+for absent, and a store of one started without a word and lost 73 of 147 answers. Checksums that cannot be
+read now count as damage. The same check spoilt a stream's settings, and a store of one ran on without the
+stream. The records are safe, and `fieldsum install` brings them back, which the member now says.
+
 ## What is left
 
 Only the permanent streams are scrubbed. A damaged delivery, checkpoint or alert rule stays damaged

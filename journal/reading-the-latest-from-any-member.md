@@ -44,8 +44,8 @@ It is no faster and no slower. With `python -m benchmarks.api.latest --replicas 
 runs each, the p99 was 8.2 to 9.1 ms with the write and 8.9 to 9.5 without. Flat out, two runs each gave 1,526
 and 1,715 reads a second, against 1,618 and 1,756. (A third pair, too short to see a round, gave no figure.)
 
-The streams that forget still write their barriers, and so do the gate, a backup and `fieldsum members`,
-which are there to see that a write gets through.
+The streams that forget still write their barriers, and so do the gate and a backup, which are rare.
+`fieldsum members` may be run every few seconds, so it writes only to the streams that forget.
 
 It costs each process a second connection, since only the system account may ask, and so doubles the roll
 calls on a base's backhaul. And it is one more reason why the server's version is pinned.

@@ -12,9 +12,9 @@ from tests.store.running import make_config
 EXAMPLE = ROOT / "deploy" / "fieldsum.toml"
 
 
-def test_the_shipped_config_names_every_role():
+def test_the_shipped_config_names_every_role_and_the_slow_starters_come_before_the_bases():
     assert " ".join(map(str, roles(load_config(EXAMPLE)))) == (
-        "store-0 store-1 store-2 base-6000 base-6001 engine-0 engine-1 api-0 api-1"
+        "store-0 store-1 store-2 engine-0 engine-1 api-0 api-1 base-6000 base-6001"
     )
 
 

@@ -238,6 +238,7 @@ async def test_a_question_about_the_past_is_answered_from_stored_sums(live):
     answers = await answer_past(live.store, site, plan, [mean("past")], range(5, 9), 9 * ROUND_S)
     assert [answer.status for answer in answers] == ["ok", "ok", "ok", "refused"]
     assert all(map(live.recording.holds, answers[:3]))
+    assert "they have expired" in answers[3].reason
     with pytest.raises(TooMuchHistoryError, match="shorter time"):
         await answer_past(live.store, site, plan, [mean("past")], range(10**4), 0)
 

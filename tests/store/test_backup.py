@@ -39,6 +39,10 @@ async def test_one_member_is_restored_into_three_with_the_same_cursors(store, ba
             assert await restored.answers.publish(answer(2, value=9.0)) == answer(2)
 
 
+def test_only_its_owner_can_read_a_backup(backup):
+    assert backup.stat().st_mode & 0o077 == 0
+
+
 async def test_a_restore_refuses_a_store_in_use_and_a_damaged_backup(config, backup):
     with pytest.raises(BackupError, match="not empty"):
         await restore_from(config, backup)

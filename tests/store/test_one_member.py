@@ -6,24 +6,56 @@ from contextlib import suppress
 from types import SimpleNamespace
 
 import pytest
+from structlog.testing import capture_logs
 
 from fieldsum.errors import FieldsumError
 from fieldsum.store import Store
 from fieldsum.store.member.process import run_member
 from fieldsum.store.member.scrub import Scrubber
 from fieldsum.store.member.server import member_folder
-from tests.store.running import PATIENCE_S, answer, running_store
+from fieldsum.store.member.standing import CURRENT, standings
+from tests.store.running import PATIENCE_S, answer, running_store, until
 
 
-async def test_a_lone_member_will_not_start_on_damaged_answers(config):
+@pytest.mark.parametrize(
+    ("spoil_checksums", "complaint"),
+    [
+        (lambda data: data, r"answers/msgs/1\.blk"),
+        (lambda data: data[:-9], r"checksums\.json"),
+        (lambda data: data.replace(b"blocks", b"blocjs"), r"checksums\.json"),
+    ],
+)
+async def test_a_lone_member_will_not_start_on_damaged_answers(config, spoil_checksums, complaint):
     async with running_store(config) as store:
         await store.answers.publish(answer(1))
     folder = member_folder(config, 0)
     Scrubber(folder).learn()
     block = folder / "jetstream/$G/streams/answers/msgs/1.blk"
     block.write_bytes(block.read_bytes().replace(b'"round":1', b'"round":3'))
-    with pytest.raises(FieldsumError, match=r"answers/msgs/1\.blk .* restore a backup"):
+    checksums = folder / "jetstream/checksums.json"
+    checksums.write_bytes(spoil_checksums(checksums.read_bytes()))
+    with pytest.raises(FieldsumError, match=f"{complaint} .* restore a backup"):
         await run_member(config, 0)
+
+
+async def test_a_lone_member_names_the_cure_for_a_stream_whose_settings_are_damaged(config):
+    async with running_store(config) as store:
+        await store.answers.publish(answer(1))
+    (member_folder(config, 0) / "jetstream/$G/streams/answers/meta.inf").write_text("{}")
+    with capture_logs() as logs:
+        member = asyncio.create_task(run_member(config, 0))
+        await until(lambda: any("`fieldsum install`" in line["event"] for line in logs))
+    async with Store.open(config, PATIENCE_S) as store:
+        await store.create_streams(config)
+        assert await store.answers.latest(answer(1).query) == answer(1)
+    member.cancel()
+    await asyncio.wait([member])
+
+
+async def test_asking_how_the_members_stand_leaves_nothing_for_good(config, store):
+    before = await store.answers.barrier()
+    assert await standings(config) == [CURRENT]
+    assert await store.answers.barrier() == before
 
 
 async def test_a_member_says_that_its_disk_is_full(config, monkeypatch):

@@ -54,11 +54,12 @@ class Role(NamedTuple):
 
 
 def roles(config: Config) -> list[Role]:
+    """In the order of starting. Workers and API servers are few, and take longest to be ready."""
     numbers = {
         "store": range(len(config.store.members)),
-        "base": [base.id for base in config.bases],
         "engine": range(config.workers),
         "api": range(len(config.apis)),
+        "base": [base.id for base in config.bases],
         "field": range(len(config.simulation.hosts) if config.simulation else 0),
     }
     return [Role(kind, number) for kind, each in numbers.items() for number in each]

@@ -47,6 +47,7 @@ async def back_up(config: Config, folder: Path) -> None:
     manifest = {}
     try:
         folder.mkdir(parents=True, exist_ok=True)
+        folder.chmod(0o700)  # It will hold the secrets of webhooks.
         for name in _ORDER:
             path = folder / f"{name}.snapshot"
             state = await link.persist(partial(_save, link, name, path))

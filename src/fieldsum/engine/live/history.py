@@ -4,12 +4,13 @@ import asyncio
 from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Sequence
+from dataclasses import replace
 
 from fieldsum.engine.answers.merge import merge
 from fieldsum.engine.answers.partial import Partial
 from fieldsum.engine.area.ledger import Ledger
 from fieldsum.engine.area.model import AreaModel, RoundView
-from fieldsum.engine.catalog import Catalog
+from fieldsum.engine.catalog import Catalog, Entry
 from fieldsum.engine.containment import contained
 from fieldsum.engine.live.archive import read_model
 from fieldsum.errors import FieldsumError
@@ -23,6 +24,7 @@ WARM_UP_ROUNDS = 12
 """Solved before the first round asked about: see journal/answering-about-the-past.md."""
 MAX_AREA_ROUNDS = 2_500
 """The most solving that one question may ask for: a week of two areas, at ten minutes a round."""
+_NOTHING_STORED = "the store has no sums of this round: they have expired, or no base sent any"
 
 
 class TooMuchHistoryError(FieldsumError):
@@ -47,8 +49,10 @@ async def answer_past(
             f"{MAX_AREA_ROUNDS:,}: ask about a shorter time or a smaller region"
         )
     partials: dict[tuple[str, int], list[Partial]] = defaultdict(list)
+    stored_rounds: set[int] = set()
     for area in areas if needed else ():
         ledger = await read_ledger(store, Ledger(site, plan, area), area, needed)
+        stored_rounds.update(round_ for round_ in rounds if ledger.heard_in(round_))
         model, first_round = await _earlier_model(store, site, plan, area, rounds[0])
         for round_ in needed[bisect_left(needed, first_round) :]:
             # A round at a time, so that the work stops soon after the asker has gone.
@@ -57,13 +61,14 @@ async def answer_past(
                 if round_ in rounds and area in entry.places:
                     partial = view.partial(entry.query, entry.members)
                     partials[entry.query.name, round_].append(partial)
-    return await asyncio.to_thread(
-        lambda: [
-            merge(entry.query, entry.members, r, partials[entry.query.name, r], 1, now_s)
-            for r in rounds
-            for entry in entries
-        ]
-    )
+
+    def answer(entry: Entry, round_: int) -> Answer:
+        shares = partials[entry.query.name, round_]
+        merged = merge(entry.query, entry.members, round_, shares, 1, now_s)
+        is_gone = entry.places and merged.status == "refused" and round_ not in stored_rounds
+        return replace(merged, reason=_NOTHING_STORED) if is_gone else merged
+
+    return await asyncio.to_thread(lambda: [answer(entry, r) for r in rounds for entry in entries])
 
 
 async def _earlier_model(

@@ -83,8 +83,8 @@ class Worker:
         round_s = self._desk.catalog.site.round_s
         while True:
             next_round = self._clock.next_round(round_s)
-            await insist(partial(self._store.queries.open_round, next_round - 1))
             await self._clock.sleep_until(next_round * round_s)
+            await insist(partial(self._store.queries.open_round, next_round))
 
 
 def serve(config: Config, index: int) -> None:

@@ -26,6 +26,7 @@ log = structlog.get_logger()
 
 _FAILED_WRITE = re.compile(rb"(?i)(critical write error|out of resources).*")
 _FAILED_READ = re.compile(rb"(?i)(can't start jetstream|snapshot corrupt).*")
+_LOST_SETTINGS = re.compile(rb"(?i)stream (metafile|checksum file).*")
 _ABOUT_A_PEER = re.compile(rb" - [cr]id:\d+ - ")
 """Such a line may quote the peer, who needs no password to choose what it says."""
 _LEAST_FREE_MB = 32
@@ -116,6 +117,8 @@ async def _relay_log(
             os.write(sys.stderr.fileno(), line)
         if _ABOUT_A_PEER.search(line):
             continue
+        if _LOST_SETTINGS.search(line):
+            log.error("a stream's settings are damaged: if it stays away, run `fieldsum install`")
         for pattern, error in ((_FAILED_WRITE, FieldsumError), (_FAILED_READ, UnreadableDiskError)):
             if (said := pattern.search(line)) and not failure.done():
                 failure.set_result(error(f"nats-server: {said[0].decode(errors='replace')}"))

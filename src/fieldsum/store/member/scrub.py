@@ -10,6 +10,7 @@ ending again from its Raft log. Until it has settled, a file that was written to
 import os
 import time
 import zlib
+from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
@@ -25,7 +26,7 @@ class _Start(NamedTuple):
     crc: int = 0
 
 
-class _Manifest(BaseModel):
+class _Manifest(BaseModel, extra="forbid"):
     blocks: dict[str, _Start] = {}
     unsettled_since_s: float | None = None
 
@@ -35,22 +36,23 @@ class Scrubber:
         self._streams = folder / "jetstream" / "$G" / "streams"
         self._path = folder / "jetstream" / "checksums.json"
         self._turn = 0
+        self._manifest, self._is_blind = _Manifest(), False
         try:
-            self._manifest = _Manifest.model_validate_json(self._path.read_bytes())
+            with suppress(FileNotFoundError):
+                self._manifest = _Manifest.model_validate_json(self._path.read_bytes())
         except (OSError, ValueError):
-            self._manifest = _Manifest()
+            self._is_blind = True
 
     def check_all(self) -> str | None:
         """The name of a damaged file, if there is one."""
         self._forgive_rewriting()
-        return next((name for name in self._manifest.blocks if not self._is_intact(name)), None)
+        return self._first_damaged(self._manifest.blocks)
 
     def check_next(self) -> str | None:
         """As `check_all`, for one file in turn."""
         self._turn += 1
         names = list(self._manifest.blocks)
-        name = names[self._turn % len(names)] if names else None
-        return None if name is None or self._is_intact(name) else name
+        return self._first_damaged([names[self._turn % len(names)]] if names else [])
 
     def expect_rewriting(self) -> None:
         """Call before the server starts."""
@@ -87,6 +89,12 @@ class Scrubber:
             path = self._streams / name
             if not path.exists() or path.stat().st_mtime >= (since_s or 0):
                 del self._manifest.blocks[name]
+
+    def _first_damaged(self, names: Iterable[str]) -> str | None:
+        """Checksums that cannot be read are damage too, since they would hide any other."""
+        if self._is_blind:
+            return self._path.name
+        return next((name for name in names if not self._is_intact(name)), None)
 
     def _is_intact(self, name: str) -> bool:
         size, crc = self._manifest.blocks[name]

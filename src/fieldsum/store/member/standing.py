@@ -1,11 +1,12 @@
 """Whether each member has caught up.
 
 A leader calls a member current as soon as it has the Raft log, which may be minutes before it has
-the stream. So we write a barrier to each stream, and ask the members themselves who has it.
+the stream. So we get a barrier in each stream, and ask the members themselves who has it.
 """
 
 import asyncio
 import json
+from collections.abc import Collection
 from contextlib import AsyncExitStack, suppress
 
 from fieldsum.config import Config
@@ -14,8 +15,8 @@ from fieldsum.store.errors import StoreUnavailableError
 from fieldsum.store.link import Link, NotYetError
 from fieldsum.store.log import Log
 from fieldsum.store.member.reports import fetch_report
-from fieldsum.store.read_index import stream_details
-from fieldsum.store.streams import stream_configs
+from fieldsum.store.read_index import ReadIndex, stream_details
+from fieldsum.store.streams import PERMANENT_STREAMS, stream_configs
 
 CURRENT = "current"
 _PATIENCE_S = 5.0
@@ -26,7 +27,7 @@ _REPLY_S = 0.5
 
 async def standings(config: Config) -> list[str]:
     """`CURRENT` for each member that could stand in for another, or else what is amiss."""
-    behind = await streams_behind(config, _PATIENCE_S)
+    behind = await streams_behind(config, _PATIENCE_S, only_read=PERMANENT_STREAMS)
     if len(config.store.members) == 1:
         return ["not answering" if behind is None else CURRENT]
     found = []
@@ -45,22 +46,30 @@ async def standings(config: Config) -> list[str]:
     return found
 
 
-async def streams_behind(config: Config, patience_s: float) -> list[list[str]] | None:
-    """For each member, the streams of which it lacks some part. None if there is no quorum."""
+async def streams_behind(
+    config: Config, patience_s: float, only_read: Collection[str] = ()
+) -> list[list[str]] | None:
+    """For each member, the streams of which it lacks some part. None if there is no quorum.
+
+    It tests a write to every stream but those that it may `only_read`.
+    """
     names = [stream["name"] for stream in stream_configs(config.store)]
+    members, barriers = len(config.store.members), {}
     try:
         async with AsyncExitStack() as stack:
             stack.push_async_callback((link := await Link.open(config, patience_s)).close)
-            barriers = {name: await Log(link, name).barrier() for name in names}
-            await asyncio.sleep(_APPLY_S)
             overseer = await Link.open(config, patience_s, OVERSEER)
             stack.push_async_callback(overseer.close)
-            reached = await _last_cursors(overseer, len(config.store.members))
+            for name in names:
+                index = ReadIndex(link, overseer, members, name) if name in only_read else None
+                barriers[name] = await Log(link, name, index).barrier()
+            await asyncio.sleep(_APPLY_S)
+            reached = await _last_cursors(overseer, members)
     except StoreUnavailableError:
         return None
     return [
         [name for name in names if reached.get((f"store-{index}", name), 0) < barriers[name]]
-        for index in range(len(config.store.members))
+        for index in range(members)
     ]
 
 
