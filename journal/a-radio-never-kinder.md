@@ -30,3 +30,15 @@ Three ways to make fades, for 104,000 pairs of which a round uses about a fifth:
 The tests hold the result against closed forms: 0.8¹² over twelve hops, with and without fades; the
 share, mean and tail of fades; independence between receivers and between pairs; and a retry
 within a fade being lost too.
+
+## Once it was kinder
+
+One benchmark gave 15.18 years from the source and 15.06 compiled, though a test held the two to the
+same bytes. The meter made an array from the time at which a round ends. Where a round's length was
+the integer 600, so was the array, and a window was charged only up to the whole second before its
+sensor next chose windows. On the `tiny` example that left out 13% of the first round's listening.
+
+Compiled code turns the time into a float, and so does reading a site from its folder, which is why
+that test, every replay and every live run were right. It touched only examples made in memory and run
+from the source: some tests, and studies of battery life on a machine with no build. The race is run
+compiled, and TAG with an allowance moves by 0.3% in any case (1,500 sensors, 24 rounds).

@@ -20,6 +20,13 @@ def test_overlapping_windows_are_paid_for_once():
     assert listened_s([Listen(0, 1.0, 2.0), Listen(1, 2.0, 3.0), Listen(2, 3.0, 1.0)]) == [4, 0]
 
 
+def test_a_window_is_paid_for_in_full_when_the_length_of_a_round_is_an_integer():
+    """The moment at which windows were replaced was once cut down to a whole second."""
+    sensor = Scripted([(5.75, 0, b"x")], [Listen(0, 5.0, 0.5)])
+    bench = Bench([sensor, Scripted()], [], {"round_s": 600}).run()
+    assert bench.logs[0].listen_s[0] == 0.5
+
+
 def test_sending_is_not_listening():
     assert listened_s([ALWAYS], own_sends=[(5.0, 0, b"x" * 20)]) == [600 - air_s(20), 600]
 

@@ -127,7 +127,7 @@ class Meter:
         spans = self._spans.take()
         order = np.argsort(spans[0] * spans.shape[1] + np.arange(spans.shape[1]))
         is_replaced = np.diff(spans[0, order]) == 0
-        ends_s = np.full(len(order), now_s)
+        ends_s = np.full(len(order), now_s, np.float64)
         ends_s[order[:-1][is_replaced]] = spans[5, order[1:][is_replaced]]
         sizes = spans[4].astype(np.int64) // WINDOW.size
         sensor, from_s, offset_s, rate = np.repeat(spans[:4], sizes, axis=1)
