@@ -4,7 +4,8 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 Figures are of the code at the time, and the [README](../README.md) has the latest. A constant
 for which no entry gives figures should be taken as set by argument, and not by measurement. Start with
 [asking again](asking-again.md), [the allowance](the-allowance.md) and
-[bounds that hold](bounds-that-hold.md).
+[bounds that hold](bounds-that-hold.md). [The architecture](../docs/architecture.md#words) explains
+the words.
 
 The project began with a design note (`DESIGN.md`), reference workloads (`small`, `calm`, `storm`,
 `radar`, `faults`, `one-base`, `regional`) and a referee (`scorecard.py`). They are the authority's,
@@ -12,79 +13,79 @@ and are not in this repository. `fieldsum example` writes worlds of our own in t
 
 ## The network
 
-- [The baseline](baseline.md)
-- [Sums that describe themselves](self-describing-sums.md)
-- [Getting a frame across a link that loses one in five](asking-again.md)
-- [The allowance](the-allowance.md)
-- [Keeping time](keeping-time.md)
-- [Calling for the time, and the fifth promise after a restart](calling-for-the-time.md)
-- [Repairing routes](repairing-routes.md)
-- [Where the charge goes](where-the-charge-goes.md)
+- [The baseline](baseline.md): the first commit that ran from end to end, and what it scored.
+- [Sums that describe themselves](self-describing-sums.md): every sum names the readings in it, so none can be counted twice.
+- [Getting a frame across a link that loses one in five](asking-again.md): no acks; a parent asks again, and overhears its grandchildren.
+- [The allowance](the-allowance.md): a cap on frames that provably keeps the fifth promise, and the target that it cost.
+- [Keeping time](keeping-time.md): clocks set by frames that are heard anyway, and finding the time after a restart.
+- [Calling for the time, and the fifth promise after a restart](calling-for-the-time.md): how sensors that are lost together recover together.
+- [Repairing routes](repairing-routes.md): a new parent when a relay dies, and a new tree when a base does.
+- [Where the charge goes](where-the-charge-goes.md): the busiest sensor's bill, and each bottleneck in turn.
 
 ## The plan
 
-- [Trusting the survey](trusting-the-survey.md)
-- [Shaping the trees](shaping-the-trees.md)
-- [Levelling the trees](levelling-the-trees.md)
-- [Timing a round](timing-a-round.md)
-- [Choosing zones](choosing-zones.md)
-- [Sparing the relays' probes](sparing-the-relays-probes.md)
-- [The cost of an order](the-cost-of-an-order.md)
-- [Forecasting battery life](forecasting-battery-life.md)
+- [Trusting the survey](trusting-the-survey.md): each link is judged beside others of its length, since the best figures are the luckiest.
+- [Shaping the trees](shaping-the-trees.md): even wedges with overheard links, against five other shapes.
+- [Levelling the trees](levelling-the-trees.md): moving load off the sensors that really spend most.
+- [Timing a round](timing-a-round.md): slots, retries and doors, in short rounds and deep trees.
+- [Choosing zones](choosing-zones.md): which sensors share a sum.
+- [Sparing the relays' probes](sparing-the-relays-probes.md): busy relays sample less often, as far as the queries allow.
+- [The cost of an order](the-cost-of-an-order.md): how steering cost two years of battery, and got them back.
+- [Forecasting battery life](forecasting-battery-life.md): a closed form, held against replays.
 
 ## Recovery
 
-- [What the literature offers on sparse projections and recovery](what-the-literature-offers.md)
-- [Recovering the field](recovering-the-field.md)
-- [Bounds that hold, and are still worth having](bounds-that-hold.md)
-- [A map of many cells](a-map-of-many-cells.md)
-- [The long silent](the-long-silent.md)
-- [A channel with a long tail](a-long-tail.md)
-- [How many sums](how-many-sums.md)
+- [What the literature offers on sparse projections and recovery](what-the-literature-offers.md): nine lines of work, and what became of each here.
+- [Recovering the field](recovering-the-field.md): a Kalman filter, against greedy and design-based decoders.
+- [Bounds that hold, and are still worth having](bounds-that-hold.md): each part of a bound, and the wrong guess that came before it.
+- [A map of many cells](a-map-of-many-cells.md): keeping 750 cells within their error at once.
+- [The long silent](the-long-silent.md): what to fear of sensors that have not been heard for hours.
+- [A channel with a long tail](a-long-tail.md): readings that differ a hundredfold between neighbours.
+- [How many sums](how-many-sums.md): many at first and in storms, and few otherwise.
 
 ## The engine
 
-- [One engine for each area, and no locks](one-engine-for-each-area.md)
-- [When a round closes](when-a-round-closes.md)
-- [Whose clock to believe](whose-clock-to-believe.md)
-- [Which late data is worth a revision](which-late-data-is-worth-a-revision.md)
-- [Answering about the past](answering-about-the-past.md)
-- [The service at national size](the-service-at-national-size.md)
+- [One engine for each area, and no locks](one-engine-for-each-area.md): any worker may propose an answer, and the store decides.
+- [When a round closes](when-a-round-closes.md): on the base's word, or just before the round ends.
+- [Whose clock to believe](whose-clock-to-believe.md): workers take the time from most of the store's members.
+- [Which late data is worth a revision](which-late-data-is-worth-a-revision.md): the gain that makes a round be solved again.
+- [Answering about the past](answering-about-the-past.md): starting from a kept model, since a fresh one is vague.
+- [The service at national size](the-service-at-national-size.md): 600,000 sensors and 3,000 subscribers.
 
 ## The store
 
-- [A base and its journal](a-base-and-its-journal.md)
-- [The start gate](the-start-gate.md)
+- [A base and its journal](a-base-and-its-journal.md): on disk before the ack, for as long as the backhaul is down.
+- [The start gate](the-start-gate.md): why a member with an old disk cannot lose a write.
 - [Calling an election](calling-an-election.md)
-- [Noticing a damaged disk](noticing-a-damaged-disk.md)
-- [Reading the latest from any member](reading-the-latest-from-any-member.md)
-- [Three years of answers](three-years-of-answers.md)
-- [Packing an answer's contributors](packing-contributors.md)
-- [Machines that fail](machines-that-fail.md)
+- [Noticing a damaged disk](noticing-a-damaged-disk.md): checksums and chains, since the server mends nothing.
+- [Reading the latest from any member](reading-the-latest-from-any-member.md): reads that prove themselves fresh.
+- [Three years of answers](three-years-of-answers.md): memory and reading speed with six million answers.
+- [Packing an answer's contributors](packing-contributors.md): a set of sensors in under 200 bytes.
+- [Machines that fail](machines-that-fail.md): power cuts and partitions on five machines.
 
 ## What a hydrologist uses
 
-- [The query language](the-language.md)
-- [Admitting a query](admitting-a-query.md)
-- [Saving a query once](saving-a-query-once.md)
+- [The query language](the-language.md): its defaults, its error messages, and what it leaves out.
+- [Admitting a query](admitting-a-query.md): accepted, loosened or refused, by its cost in battery life.
+- [Saving a query once](saving-a-query-once.md): how a repeated request is recognised.
 - [Fencing a cancellation](fencing-a-cancellation.md)
-- [Serving the latest answers quickly, and never stale](serving-the-latest.md)
-- [Fanning answers out to thousands of subscribers](fanning-answers-out.md)
-- [Alerts: judged on bounds, and kept through failover](alerts-that-survive-failover.md)
-- [Drawing 6,000 sensors in a browser](console-drawing.md)
+- [Serving the latest answers quickly, and never stale](serving-the-latest.md): memory, confirmed by a quorum for each request.
+- [Fanning answers out to thousands of subscribers](fanning-answers-out.md): a subscriber is only a cursor.
+- [Alerts: judged on bounds, and kept through failover](alerts-that-survive-failover.md): no all-clear from gauges that have drowned.
+- [Drawing 6,000 sensors in a browser](console-drawing.md): one canvas, against Leaflet's markers.
 
 ## The simulator
 
-- [A radio model that is never kinder than its description](a-radio-never-kinder.md)
-- [Inventing worlds](inventing-worlds.md)
-- [The cost of a replay](replay-speed.md)
-- [Splitting the field between processes, exactly](splitting-the-field.md)
-- [One simulation on 10, 100 and 1,000 machines](a-thousand-machines.md)
+- [A radio model that is never kinder than its description](a-radio-never-kinder.md): the harsher choice, wherever there was one.
+- [Inventing worlds](inventing-worlds.md): sites and weather of our own, made to mislead.
+- [The cost of a replay](replay-speed.md): compiling it, and why the rest is memory.
+- [Splitting the field between processes, exactly](splitting-the-field.md): many hosts lose the very same frames as one.
+- [One simulation on 10, 100 and 1,000 machines](a-thousand-machines.md): what gave way first.
 
 ## Checks
 
-- [Racing the rivals](racing-the-rivals.md)
-- [A month](a-month.md)
-- [Chaos: the promises, checked from outside](chaos.md)
-- [An independent check of every promise](independent-check.md)
-- [As a newcomer](as-a-newcomer.md)
+- [Racing the rivals](racing-the-rivals.md): how each was tuned, and why TAG outlasts us.
+- [A month](a-month.md): whether anything drifts or leaks.
+- [Chaos: the promises, checked from outside](chaos.md): what `make chaos` checks, and every run of it.
+- [An independent check of every promise](independent-check.md): every claim, and the worlds that broke some.
+- [As a newcomer](as-a-newcomer.md): the README, tried in a fresh clone.

@@ -7,8 +7,8 @@ import { set } from "../state.js";
 import { pause, request, signOut } from "./http.js";
 
 const RETRY_MS = 1000;
-/** The server sends a comment more often than this, even when there is no news. */
-const SILENCE_MS = 40_000;
+/** The server sends its cursor every three seconds, even when there is no news: docs/api.md. */
+const SILENCE_MS = 8000;
 
 export async function follow(cursor, onAnswer) {
   for (;;) {
