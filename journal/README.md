@@ -56,7 +56,7 @@ and are not in this repository. `fieldsum example` writes worlds of our own in t
 
 - [A base and its journal](a-base-and-its-journal.md): on disk before the ack, for as long as the backhaul is down.
 - [The start gate](the-start-gate.md): why a member with an old disk cannot lose a write.
-- [Calling an election](calling-an-election.md)
+- [Calling an election](calling-an-election.md): members do not wait out the server's own timer when a leader is lost.
 - [Noticing a damaged disk](noticing-a-damaged-disk.md): checksums and chains, since the server mends nothing.
 - [Reading the latest from any member](reading-the-latest-from-any-member.md): reads that prove themselves fresh.
 - [Three years of answers](three-years-of-answers.md): memory and reading speed with six million answers.
@@ -68,7 +68,7 @@ and are not in this repository. `fieldsum example` writes worlds of our own in t
 - [The query language](the-language.md): its defaults, its error messages, and what it leaves out.
 - [Admitting a query](admitting-a-query.md): accepted, loosened or refused, by its cost in battery life.
 - [Saving a query once](saving-a-query-once.md): how a repeated request is recognised.
-- [Fencing a cancellation](fencing-a-cancellation.md)
+- [Fencing a cancellation](fencing-a-cancellation.md): a query never ends before a round that has been answered.
 - [Serving the latest answers quickly, and never stale](serving-the-latest.md): memory, confirmed by a quorum for each request.
 - [Fanning answers out to thousands of subscribers](fanning-answers-out.md): a subscriber is only a cursor.
 - [Alerts: judged on bounds, and kept through failover](alerts-that-survive-failover.md): no all-clear from gauges that have drowned.

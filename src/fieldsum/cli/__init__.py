@@ -1,4 +1,14 @@
-"""The `fieldsum` command."""
+"""The `fieldsum` command.
+
+live, example, replay    running a whole system, in real time or on a virtual clock
+site                     building a site, whose `prospects` it prints
+roles, field             one process of a live system
+operate                  an operator's chores
+client                   asking a running service, with `display` for its tables
+
+Each command imports what it needs only when it runs. That keeps the others quick to start, and lets
+the simulator's compiled build be chosen before any of its modules is loaded.
+"""
 
 import os
 import sys

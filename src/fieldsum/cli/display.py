@@ -101,10 +101,12 @@ def _estimate(value: Numbers, bound: Numbers, unit: str) -> str:
     places = 0 if widest == 0 and values[0].is_integer() else 2
     if widest > 0:
         places = min(max(1 - math.floor(math.log10(widest)), 0), 4)
-    shown = f"{min(values):.{places}f}"
+    lowest, highest = round(min(values), places), round(max(values), places)
+    shown = f"{lowest:.{places}f}"
     if isinstance(value, list):
-        shown = f"{len(value)} cells, {shown} to {max(values):.{places}f}"
-    # Rounding must not make a bound look tighter than it is.
+        shown = f"{len(value)} cells, {shown} to {highest:.{places}f}"
+    # The bound is rounded up, and grows by what rounding moved the value.
+    widest += max(abs(lowest - min(values)), abs(highest - max(values)))
     return f"{shown} ± {math.ceil(round(widest * 10**places, 6)) / 10**places:.{places}f} {unit}"
 
 

@@ -1,4 +1,4 @@
-"""`fieldsum site`."""
+"""`fieldsum site`: build a site of your own, check it, and rehearse a storm on it."""
 
 import csv
 import io
@@ -9,13 +9,10 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 if TYPE_CHECKING:
-    from fieldsum.planner.forecast.outlook import Outlook
-    from fieldsum.planner.plan import Plan
     from fieldsum.query.model import Query
     from fieldsum.site import Site
 
 NAMES_FILE = "names.csv"
-LISTED_NODES, LISTED_QUERIES = 5, 8
 
 app = typer.Typer(help="Build and check a site of your own.", no_args_is_help=True)
 
@@ -113,61 +110,8 @@ def _standing(site: "Site", path: Path | None) -> list["Query"]:
     return queries
 
 
-def _report(site: "Site", names: Sequence[str], queries_path: Path | None) -> None:
-    from fieldsum.planner.forecast.outlook import outlook
-    from fieldsum.planner.forecast.weaknesses import find_weaknesses
-    from fieldsum.planner.install import make_plan
+def _report(site: "Site", names: Sequence[str], queries: Path | None) -> None:
+    from fieldsum.cli.prospects import show_prospects
 
-    queries = _standing(site, queries_path)
-    plan = make_plan(site, queries)
-    expected = outlook(site, plan, queries)
-    _show_network(site, plan, expected, names)
-    _show_accuracy(site, plan, queries)
-    weaknesses = find_weaknesses(site, plan, expected)
-    typer.echo("\nBottlenecks" if weaknesses else "\nNo bottlenecks.")
-    for weakness in weaknesses:
-        listed = ", ".join(names[node] for node in weakness.nodes[:LISTED_NODES])
-        more = ", ..." if len(weakness.nodes) > LISTED_NODES else ""
-        typer.echo(f"  {weakness.problem} ({listed}{more}): {weakness.remedy}.")
-    if any(weakness.is_fatal for weakness in weaknesses):
+    if not show_prospects(site, names, _standing(site, queries)):
         raise typer.Exit(1)
-
-
-def _show_network(site: "Site", plan: "Plan", expected: "Outlook", names: Sequence[str]) -> None:
-    import numpy as np
-
-    closing_s = max(plan.home(base).closing for base in site.bases) * plan.air.tick_s
-    messages = expected.messages_per_hour
-    typer.echo(
-        f"\n{site.name}\n"
-        f"  sensors   {site.sensor_count:,}, up to {expected.hops.max()} hops from a base\n"
-        f"  bases     {len(site.bases)}, with {np.sum(expected.hops == 1)} branches\n"
-        f"  answers   {closing_s:.0f} s into each round of {site.round_s:g} s\n"
-        f"  messages  {np.median(messages):.1f} a sensor-hour, {messages.max():.1f} at most\n"
-        f"  battery   {expected.years.min():.1f} years for the first, "
-        f"{np.median(expected.years):.1f} for the median\n\nFirst to run out"
-    )
-    for sensor in np.argsort(expected.years, kind="stable")[:3]:
-        typer.echo(
-            f"  {names[sensor]}: {expected.years[sensor]:.1f} years, sending "
-            f"{expected.frame_bytes[sensor]:.0f} bytes for {expected.carried[sensor]:,} sensors "
-            f"to {names[expected.parent[sensor]]}, which hears {expected.uplink[sensor]:.0%}"
-        )
-
-
-def _show_accuracy(site: "Site", plan: "Plan", queries: Sequence["Query"]) -> None:
-    from fieldsum.planner.forecast.outlook import expected_answers
-
-    rows = list(zip(queries, expected_answers(site, plan, queries), strict=True))
-    rows.sort(key=lambda row: (row[1].meets(row[0]), -row[1].bound / (row[0].max_error or 1e-9)))
-    met = sum(answer.meets(query) for query, answer in rows)
-    typer.echo(f"\nAccuracy in unsettled weather: {met} of {len(rows)} queries as good as asked")
-    width = max((len(query.name) for query, _ in rows[:LISTED_QUERIES]), default=0)
-    for query, answer in rows[:LISTED_QUERIES]:
-        typer.echo(
-            f"  {query.name:{width}}  {'ok' if answer.meets(query) else 'DEGRADED':8}  "
-            f"±{answer.bound:.3g} (asked ±{query.max_error:g}), "
-            f"{answer.coverage:.0%} of {answer.members:,} heard (asked {query.min_coverage:.0%})"
-        )
-    if len(rows) > LISTED_QUERIES:
-        typer.echo(f"  and {len(rows) - LISTED_QUERIES} that do better")

@@ -1,1 +1,7 @@
-"""Running the parts of a live system as processes, on one machine or several."""
+"""Running the parts of a live system as processes.
+
+layout        a config for one machine, and the roles that it calls for
+install       giving a new store its plan and first queries
+supervisor    keeping each role running
+up            all three in turn: `fieldsum up`
+"""
