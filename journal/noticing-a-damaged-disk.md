@@ -49,8 +49,17 @@ for absent, and a store of one started without a word and lost 73 of 147 answers
 read now count as damage. The same check spoilt a stream's settings, and a store of one ran on without the
 stream. The records are safe, and `fieldsum install` brings them back, which the member now says.
 
+## Raw sums
+
+At first only the permanent streams were watched, since the server rewrites files whose records expire. The
+same check flipped one bit among a member's deliveries. It was called current, and questions about the past
+that reached it found 48, 4 and 5 contributors where there were 131, 144 and 139. Sums cannot be replaced, so
+their files are now watched too, each until its oldest record has lived 95% of `raw_days`. Chaining
+deliveries as we do answers would have let readers notice, but two bases write to one area during a move, and
+the member would have stayed damaged.
+
 ## What is left
 
-Only the permanent streams are scrubbed. A damaged delivery, checkpoint or alert rule stays damaged
-on that member until it is replaced or expires, and is read from the others. A store of one member
+The one file of deliveries that is expiring is not watched, nor are the streams that keep only the latest. A
+damaged checkpoint or alert rule stays damaged on that member until it is replaced. A store of one member
 cannot mend itself, so it stops and asks for a backup.

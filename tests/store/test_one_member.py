@@ -9,11 +9,13 @@ import pytest
 from structlog.testing import capture_logs
 
 from fieldsum.errors import FieldsumError
+from fieldsum.protocol.backhaul import Delivery
 from fieldsum.store import Store
 from fieldsum.store.member.process import run_member
 from fieldsum.store.member.scrub import Scrubber
 from fieldsum.store.member.server import member_folder
 from fieldsum.store.member.standing import CURRENT, standings
+from fieldsum.units import DAY_S
 from tests.store.running import PATIENCE_S, answer, running_store, until
 
 
@@ -36,6 +38,22 @@ async def test_a_lone_member_will_not_start_on_damaged_answers(config, spoil_che
     checksums.write_bytes(spoil_checksums(checksums.read_bytes()))
     with pytest.raises(FieldsumError, match=f"{complaint} .* restore a backup"):
         await run_member(config, 0)
+
+
+async def test_raw_sums_are_watched_for_damage_but_may_expire(config, store):
+    await store.deliveries.add([Delivery(9, 9, 1, 3, b"sums")])
+    scrubber = Scrubber(folder := member_folder(config, 0))
+    scrubber.learn()
+    block = folder / "jetstream/$G/streams/deliveries/msgs/1.blk"
+    sound = block.read_bytes()
+    block.write_bytes(sound.replace(b"sums", b"sumz"))
+    assert scrubber.check_all() == "deliveries/msgs/1.blk"
+
+    block.write_bytes(sound)
+    brief = config.store.model_copy(update={"raw_days": 0.2 / DAY_S})
+    await store.create_streams(config.model_copy(update={"store": brief}))
+    await until(lambda: not block.exists())
+    assert scrubber.check_all() is None
 
 
 async def test_a_lone_member_names_the_cure_for_a_stream_whose_settings_are_damaged(config):

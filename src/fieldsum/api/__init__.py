@@ -1,6 +1,6 @@
 """The HTTP API, its exports and the console. See docs/api.md.
 
-server, app                 the process, and its routes put together
+server, connection, app     the process, one client's socket, and the routes put together
 routes/                     a file for each group of paths
 access, limits, problems    who may ask, how much, and how a refusal is worded
 service                     all that a handler can reach, which includes:

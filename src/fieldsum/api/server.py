@@ -14,13 +14,13 @@ from threadpoolctl import threadpool_limits
 
 from fieldsum.api.alerting.webhooks import keep_alerts
 from fieldsum.api.app import create_app
+from fieldsum.api.connection import REQUEST_S, Connection
 from fieldsum.api.service import Service
 from fieldsum.config import Api, Config, ConfigError
 from fieldsum.ports import check_free
 
 _GRACE_S = 2
 """For requests in progress to finish, once the server is told to stop."""
-_KEEP_ALIVE_S = 75
 _OPEN_FILES = 65_536
 
 
@@ -31,6 +31,7 @@ class Server(uvicorn.Server):
             address.interface,
             address.port,
             ssl_context_factory=(lambda *_: tls) if tls else None,
+            http=Connection,
             ws="none",
             lifespan="off",
             log_level="warning",
@@ -38,7 +39,7 @@ class Server(uvicorn.Server):
             access_log=False,
             server_header=False,
             backlog=service.limits.subscribers,
-            timeout_keep_alive=_KEEP_ALIVE_S,
+            timeout_keep_alive=REQUEST_S,
             timeout_graceful_shutdown=_GRACE_S,
         )
         super().__init__(config)

@@ -9,6 +9,7 @@ ROUNDS_A_SUBJECT = 144
 """A day, at ten minutes a round. A subject for each round would fill a member's memory."""
 
 PERMANENT_STREAMS = ("ledger", "answers")
+IRREPLACEABLE_STREAMS = (*PERMANENT_STREAMS, "deliveries")
 
 _DAY_NS = int(DAY_S) * 10**9
 _MAIL_DAYS = 2

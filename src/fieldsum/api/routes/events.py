@@ -1,6 +1,5 @@
 """The feed of every revision, in pages or as server-sent events."""
 
-import asyncio
 from collections.abc import Collection
 from contextlib import aclosing, suppress
 from typing import Annotated
@@ -19,8 +18,6 @@ from fieldsum.store import StoreUnavailableError
 
 router = APIRouter(prefix="/v1", tags=["feed"])
 
-STALLED_S = 60.0
-"""A subscriber that takes nothing for so long gives up its place. It can resume."""
 _CURSOR = r"^[0-9]{1,18}$"
 
 
@@ -41,19 +38,17 @@ class EventStream(Response):
 
     async def _send_events(self, send: Send) -> None:
         async def write(body: bytes, more: bool = True) -> None:
-            async with asyncio.timeout(STALLED_S):
-                await send({"type": "http.response.body", "body": body, "more_body": more})
+            await send({"type": "http.response.body", "body": body, "more_body": more})
 
         await send({"type": "http.response.start", "status": 200, "headers": self.raw_headers})
-        with suppress(TimeoutError):
-            await write(b": fieldsum\nretry: 1000\n" + _events(Batch([], self._after)))
-            try:
-                async with aclosing(self._service.feed.subscribe(self._after, self._names)) as feed:
-                    async for batch in feed:
-                        await write(_events(batch))
-            except (BusyError, StoreUnavailableError) as error:
-                problem = bytes(response_for(error).body)
-                await write(b"event: unavailable\ndata: %b\n\n" % problem, more=False)
+        await write(b": fieldsum\nretry: 1000\n" + _events(Batch([], self._after)))
+        try:
+            async with aclosing(self._service.feed.subscribe(self._after, self._names)) as feed:
+                async for batch in feed:
+                    await write(_events(batch))
+        except (BusyError, StoreUnavailableError) as error:
+            problem = bytes(response_for(error).body)
+            await write(b"event: unavailable\ndata: %b\n\n" % problem, more=False)
 
 
 def _events(batch: Batch) -> bytes:

@@ -1,13 +1,16 @@
-"""Noticing that a member's copy of the permanent streams has changed on disk.
+"""Noticing that a member's copy of what cannot be recomputed has changed on disk.
 
 The server checks a record only when someone asks for it, and mends nothing. But the files of these
 streams only ever grow, so it is enough to remember a checksum of each file's start.
 
-There is one exception. As it starts after a crash, the server cuts each stream back and writes the
-ending again from its Raft log. Until it has settled, a file that was written to is learnt anew.
+There are two exceptions. As it starts after a crash, the server cuts each stream back and writes
+the ending again from its Raft log. Until it has settled, a file that was written to is learnt anew.
+And it packs and removes files as their records expire, so a file is let go shortly before that.
 """
 
+import json
 import os
+import struct
 import time
 import zlib
 from collections.abc import Iterable
@@ -18,12 +21,18 @@ from typing import NamedTuple
 from pydantic import BaseModel
 
 from fieldsum.disk import DiskError, replace_file
-from fieldsum.store.streams import PERMANENT_STREAMS
+from fieldsum.store.streams import IRREPLACEABLE_STREAMS
+
+_RECORD_HEAD = struct.Struct("<12xq")
+"""In the server's files: a record's length and number, and then its Unix time in nanoseconds."""
+_WATCHED_SHARE = 0.95
+"""Of a record's life. Another member's clock may end it a little early."""
 
 
 class _Start(NamedTuple):
     size: int = 0
     crc: int = 0
+    oldest_unix_ns: int = 0
 
 
 class _Manifest(BaseModel, extra="forbid"):
@@ -65,23 +74,29 @@ class Scrubber:
         """Take in what has been written since the last call. The server must have settled."""
         before = self._manifest.model_copy(deep=True)
         self._forgive_rewriting()
-        for stream in PERMANENT_STREAMS:
+        for stream in IRREPLACEABLE_STREAMS:
             for path in self._streams.glob(f"{stream}/msgs/*.blk"):
-                with suppress(OSError):
+                with suppress(OSError, struct.error):
                     self._learn(path)
+        for name in list(self._manifest.blocks):
+            if not (self._streams / name).exists() and self._is_expiring(name):
+                del self._manifest.blocks[name]
         if self._manifest != before:
             with suppress(DiskError):
                 self._save()
 
     def _learn(self, path: Path) -> None:
         name = str(path.relative_to(self._streams))
-        size, crc = self._manifest.blocks.get(name, _Start())
+        size, crc, oldest_unix_ns = self._manifest.blocks.get(name, _Start())
         if path.stat().st_size > size:
             with path.open("rb") as file:
+                if not size:
+                    [oldest_unix_ns] = _RECORD_HEAD.unpack(file.read(_RECORD_HEAD.size))
                 file.seek(size)
                 new = file.read()
                 os.fsync(file.fileno())  # Else a loss of power could leave less than we remember.
-            self._manifest.blocks[name] = _Start(size + len(new), zlib.crc32(new, crc))
+            start = _Start(size + len(new), zlib.crc32(new, crc), oldest_unix_ns)
+            self._manifest.blocks[name] = start
 
     def _forgive_rewriting(self) -> None:
         since_s, self._manifest.unsettled_since_s = self._manifest.unsettled_since_s, None
@@ -94,15 +109,28 @@ class Scrubber:
         """Checksums that cannot be read are damage too, since they would hide any other."""
         if self._is_blind:
             return self._path.name
-        return next((name for name in names if not self._is_intact(name)), None)
+        changed = (name for name in names if not self._is_intact(name))
+        return next((name for name in changed if not self._is_expiring(name)), None)
 
     def _is_intact(self, name: str) -> bool:
-        size, crc = self._manifest.blocks[name]
+        start = self._manifest.blocks[name]
         try:
             with (self._streams / name).open("rb") as file:
-                return zlib.crc32(file.read(size)) == crc
+                return zlib.crc32(file.read(start.size)) == start.crc
         except OSError:
             return False
+
+    def _is_expiring(self, name: str) -> bool:
+        """By the server's own settings for the stream, which may be newer than our config."""
+        try:
+            settings = json.loads(
+                (self._streams / name).parents[1].joinpath("meta.inf").read_bytes()
+            )
+            life_ns = int(settings["max_age"])
+        except (OSError, ValueError, KeyError):
+            return False
+        age_ns = time.time_ns() - self._manifest.blocks[name].oldest_unix_ns
+        return life_ns > 0 and age_ns > _WATCHED_SHARE * life_ns
 
     def _save(self) -> None:
         replace_file(self._path, self._manifest.model_dump_json().encode())
