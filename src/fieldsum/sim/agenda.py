@@ -14,7 +14,7 @@ Event = tuple[Any, ...]
 
 
 class Agenda:
-    """It must never be left empty."""
+    """`first` needs an event to return, so the caller always keeps one waiting."""
 
     def __init__(self) -> None:
         self._present: list[Event] = []

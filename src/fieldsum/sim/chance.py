@@ -15,6 +15,7 @@ INCREMENT: Final = 1442695040888963407
 """Knuth's 64-bit linear congruential generator, whose high bits are good."""
 
 TRACE_FADES = 2**15
+"""How many fades the one trace of `Fades` holds."""
 
 
 def mix(*keys: int) -> int:

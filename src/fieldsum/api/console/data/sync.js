@@ -5,7 +5,7 @@ import { answerAt, forgetOldRounds, loadHistory, remember } from "./answers.js";
 import { follow } from "./feed.js";
 import { find, get, keptFresh, pause, queryPath } from "./http.js";
 
-export const CHANGE_ROUNDS = 6;
+const CHANGE_ROUNDS = 6;
 export const SPARK_ROUNDS = 36;
 const SPARKS_LOADED = 60;
 const FIELDS_KEPT = 300;
