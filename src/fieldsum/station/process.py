@@ -68,8 +68,9 @@ class RadioSide(asyncio.DatagramProtocol):
             log.warning("a datagram was dropped", reason=str(error))
         except JournalError as error:
             # Unacknowledged, the frame stays with its sender, as if this base had lost power.
-            log.error("a frame could not be journalled", reason=str(error))
             self._modem = Modem(self._make_station, self._key)
+            with suppress(OSError):  # The log may be on the same full disk.
+                log.error("a frame could not be journalled", reason=str(error))
 
     def _make_station(self) -> Station:
         self.station = Station(self.kit, self._deliver)
