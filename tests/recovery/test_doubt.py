@@ -1,9 +1,12 @@
 """Bounds that are no wider than they need be, and those that silence must widen."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 from scipy.special import ndtr, ndtri
 
+from fieldsum.engine.area.model import AreaModel
 from fieldsum.recovery.bounds.tails import all_at_once
 from tests.recovery.plot import SPACING_M, Plot, holds
 
@@ -58,16 +61,50 @@ def test_a_flood_that_surprises_sensors_and_then_silences_them_is_feared():
     assert holds(answer, readings.mean())
 
 
-def test_a_doubling_of_a_sum_may_be_all_that_of_one_great_river_across_the_border():
+def test_a_cloudburst_on_a_patch_that_was_lost_long_ago_is_within_the_bound():
+    plot = Plot().settle()
+    patch = np.hypot(plot.column - 11.5, plot.row - 11.5) < 4
+    for _ in range(11):
+        plot.advance(plot.read(), silent=patch)
+    readings = plot.read(120 * patch)
+    view = plot.advance(readings, silent=patch)
+    for seen in view, plot.model.revise(plot.round, plot.sums(readings, silent=patch)):
+        assert holds(plot.ask(seen), readings.mean())
+
+
+def test_a_patch_that_a_repair_may_yet_bring_back_is_not_given_up_for_lost():
+    plot = Plot().settle()
+    patch = np.hypot(plot.column - 11.5, plot.row - 11.5) < 4
+    for _ in range(6):
+        view = plot.advance(plot.read(), silent=patch)
+    assert plot.ask(view, max_error=0.3).status == "ok"
+
+
+def test_a_breach_that_only_the_soil_probes_saw_is_feared_for_the_gauges_too():
     plot = Plot()
-    plot.usual = plot.rng.lognormal(1, 1.5, plot.count).clip(max=100)
-    plot.usual[0] = 150
-    plot.settle()
-    box = (SPACING_M, 0, 4 * SPACING_M, 4 * SPACING_M)
-    for rise in np.linspace(0, 1, 9):
-        readings = plot.read(plot.usual * rise)
-        answer = plot.ask(plot.advance(readings, pieces=1), box=box)
-        assert abs(answer.value - readings[plot.inside(box)].mean()) <= answer.bound
+    gauged = np.arange(plot.count) % 5 == 0
+    channels = plot.channel, replace(plot.channel, name="water")
+    site = replace(plot.site, channels=channels, carries=plot.site.carries | {"water": gauged})
+    model = AreaModel(site, np.arange(plot.count))
+    wet, wet_round = plot.row + plot.column < 16, 12 + plot.column // 4 + plot.row // 4
+    for round_ in range(17):
+        silent = wet & (round_ > wet_round)
+        soil = plot.read(wet * 50 * np.clip(round_ - wet_round + 1, 0, 3))
+        water = plot.read(silent * 100)
+        sums = plot.sums(soil, silent) | {"water": plot.sums(water, silent | ~gauged)["soil"]}
+        mean, bound = model.advance(round_, sums).field("water")
+    assert (np.abs(mean - water) <= bound)[silent & gauged].all()
+
+
+def test_a_sensor_that_is_alive_but_rests_its_probe_is_not_vouched_for_by_its_zone():
+    plot = Plot().settle()
+    rests = np.arange(plot.count) == 0
+    for rise in np.linspace(0, 100, 30):
+        readings = plot.read(rise * (1 + 0.8 * rests))
+        sums = replace(plot.sums(readings, rests, pieces=8)["soil"], resting=np.array([0]))
+        plot.round += 1
+        mean, bound = plot.model.advance(plot.round, {"soil": sums}).field("soil")
+    assert abs(mean[0] - readings[0]) <= bound[0]
 
 
 def test_a_flat_field_that_is_wholly_silent_is_not_sworn_to_be_flat_still():

@@ -10,6 +10,7 @@ from fieldsum.recovery.blocks import Blocks
 from fieldsum.recovery.probes import Scale
 from fieldsum.recovery.rows import Rows
 from fieldsum.recovery.tracking.habits import Spikes
+from fieldsum.recovery.tracking.lopsided import Lopsided
 
 FIELD_SIGMAS = 2.2
 """A little over a Gaussian's 95%. See journal/bounds-that-hold.md."""
@@ -17,8 +18,6 @@ ALIKE = 0.5
 """The correlation allowed for between errors in the weather, however far apart."""
 LEANING = 0.1
 """The share of any sensor's error, as a standard deviation, that may be common to all."""
-LOPSIDED_FROM, LOPSIDED_FULL = 0.5, 0.9
-"""How much neighbours differ, over the mean reading. See journal/a-long-tail.md."""
 
 
 @dataclass(frozen=True, eq=False)
@@ -39,6 +38,7 @@ class Estimate:
     spread: float
     """The standard deviation of the readings from sensor to sensor."""
     spikes: Spikes
+    lopsided: Lopsided
     heard: Flags
     pieces: Rows
     tallies: Rows
@@ -56,14 +56,6 @@ class Estimate:
         """The part of `sigma` that may lie the same way in every block."""
         weather = np.sqrt(ALIKE) * np.minimum(self.unwatched, self.sigma)
         return np.asarray(np.maximum(weather, LEANING * self.sigma))
-
-    @cached_property
-    def lopsided(self) -> float:
-        """From 0 to 1: whether one sensor may hold most of a sum, as with the flow of rivers."""
-        level, block = self.mean - self.scale.low, self.blocks.block
-        apart = level - (self.blocks.total(level) / self.blocks.size)[block]
-        share = apart.std() / max(level.mean(), self.scale.step)
-        return float(np.interp(share, [LOPSIDED_FROM, LOPSIDED_FULL], [0, 1]))
 
     def field(self) -> tuple[Floats, Floats]:
         """Each sensor's reading, and a bound on it at 95%."""

@@ -13,7 +13,9 @@ from fieldsum.recovery.estimate import Estimate
 from fieldsum.recovery.probes import Probes
 from fieldsum.recovery.rows import Rows
 from fieldsum.recovery.tracking.belief import Belief
+from fieldsum.recovery.tracking.fears import NO_OMENS, Omens
 from fieldsum.recovery.tracking.habits import Habits
+from fieldsum.recovery.tracking.lopsided import Lopsided
 from fieldsum.recovery.tracking.motion import Motion
 from fieldsum.recovery.tracking.silence import RollCall, Silence
 from fieldsum.recovery.tracking.tracker import Forecast, Tracker
@@ -31,13 +33,24 @@ class Series:
         self._tracker: Tracker | None = None
         self._forecasts: dict[int, Forecast] = {}
 
-    def advance(self, round_: int, equations: Equations | None) -> Estimate:
+    @property
+    def omens(self) -> Omens:
+        """What this channel has seen that the area's other channels should fear."""
+        if not (tracker := self._tracker):
+            return NO_OMENS
+        return Omens.seen(tracker.silence, self._probes, tracker.belief.blocks.block, self.ids)
+
+    def advance(
+        self, round_: int, equations: Equations | None, omens: Omens = NO_OMENS
+    ) -> Estimate:
         if round_ <= self._round:
             return self.revise(round_, equations)
         sums, tallies, roll = self._read(equations)
         tracker = self._tracker or Tracker.start(self._probes, sums)
         rounds = round_ - self._round if self._tracker else 1
-        tracker, estimate, forecast = tracker.step(sums, tallies, roll, rounds)
+        tracker, estimate, forecast = tracker.step(
+            sums, tallies, roll, rounds, omens.among(self.ids)
+        )
         if self._tracker or estimate.heard.any():
             self._tracker = tracker
             self._forecasts[round_] = forecast
@@ -53,7 +66,7 @@ class Series:
             tracker = self._tracker.rewound(self._forecasts[round_])
         else:
             tracker = Tracker.start(self._probes, sums)
-        return tracker.step(sums, tallies, roll, 1)[1]
+        return tracker.step(sums, tallies, roll, 1, NO_OMENS)[1]
 
     def _read(self, equations: Equations | None) -> tuple[Rows, Rows, RollCall]:
         """The sums of readings, the tallies, and who answered."""
@@ -68,6 +81,7 @@ class Series:
         if tracker := self._tracker:
             belief = tracker.belief
             arrays |= vars(tracker.habits) | vars(tracker.silence) | vars(tracker.motion)
+            arrays |= vars(tracker.lopsided)
             arrays |= {
                 "blocks": belief.blocks.block,
                 "mean": belief.mean,
@@ -90,6 +104,7 @@ class Series:
             Habits(**_parts(Habits, arrays)),
             Silence(**_parts(Silence, arrays)),
             Motion(**_parts(Motion, arrays)),
+            Lopsided(**_parts(Lopsided, arrays)),
             arrays["suspect"],
         )
         for round_, forecast in zip(arrays["forecast_rounds"], arrays["forecasts"], strict=True):

@@ -16,6 +16,7 @@ from fieldsum.recovery.estimate import Estimate
 from fieldsum.recovery.probes import Probes, Scale
 from fieldsum.recovery.rows import locate
 from fieldsum.recovery.series import Series
+from fieldsum.recovery.tracking.fears import Omens
 from fieldsum.site import Channel, Site
 
 RANKING = ("min", "max", "quantile")
@@ -41,9 +42,13 @@ class AreaModel:
 
     def advance(self, round_: int, equations: Mapping[str, Equations]) -> "RoundView":
         """Take in a round. Rounds may be skipped, and channels left out."""
-        return RoundView(
-            self, {name: s.advance(round_, equations.get(name)) for name, s in self.series.items()}
-        )
+        estimates, omens = {}, {name: series.omens for name, series in self.series.items()}
+        # The channel with the most probes goes first, as it is the first to see a breach.
+        for name, series in sorted(self.series.items(), key=lambda item: -len(item[1].ids)):
+            pooled = Omens.pooled(omens.values())
+            estimates[name] = series.advance(round_, equations.get(name), pooled)
+            omens[name] = series.omens
+        return RoundView(self, estimates)
 
     def revise(self, round_: int, equations: Mapping[str, Equations]) -> "RoundView":
         """Look again at an earlier round, given all its equations. The model does not change."""

@@ -36,11 +36,14 @@ class Marginals(NamedTuple):
 
     @classmethod
     def of(cls, estimate: Estimate, sensors: Ints, confidence: float) -> Self:
-        sigma = estimate.sigma[sensors]
+        sigma, z, lopsided = estimate.sigma[sensors], sigmas(risk(confidence)), estimate.lopsided
+        # Where a few sensors hold most of each sum, all the others are overestimated together.
+        misplaced = z * sigma + np.abs(estimate.mean[sensors] - lopsided.base)
+        misplaced *= lopsided.share * estimate.heard[sensors]
         return cls(
             estimate.mean[sensors],
             sigma,
-            sigmas(risk(confidence)) * estimate.sway[sensors] + estimate.drift[sensors],
+            z * estimate.sway[sensors] + estimate.drift[sensors] + misplaced,
             estimate.spikes.chance * ~estimate.heard[sensors],
             sigma + estimate.spikes.sigma,
             estimate.presence[sensors],

@@ -51,9 +51,9 @@ def total_over(estimate: Estimate, sensors: Ints, cell: Ints, cells: int) -> Tot
     spikes = estimate.spikes.chance * add_up(cell, is_open & ~estimate.heard[sensors], cells)
     failures = add_up(cell, is_open * (1 - presence), cells)
     variance, sway = _doubt(estimate, sensors[is_open], cell[is_open], cells)
-    if estimate.lopsided:
+    if estimate.lopsided.share:
         misplaced = _misplaced(estimate, sensors[is_open], cell[is_open], cells)
-        variance = variance + estimate.lopsided * misplaced
+        variance = variance + estimate.lopsided.share * misplaced
     return Totals(
         np.bincount(cell, minlength=cells).astype(np.float64),
         add_up(cell, presence, cells),
@@ -93,14 +93,15 @@ def _misplaced(estimate: Estimate, sensors: Ints, cell: Ints, cells: int) -> Flo
 
     Two standard deviations put all of a cut piece on one side, or double a silent sensor.
     """
-    pieces, low = estimate.pieces, estimate.scale.low
-    level, row = estimate.mean[sensors] - low, pieces.row_of[sensors]
+    pieces, base = estimate.pieces, estimate.lopsided.base
+    level, row = estimate.mean[sensors] - base, pieces.row_of[sensors]
     is_cut = row >= 0
     parts, part = np.unique((row * cells + cell)[is_cut], return_inverse=True)
     inside = add_up(part, level[is_cut], len(parts))
-    whole = (pieces.value - low * pieces.size)[parts // cells]
-    cut = add_up(parts % cells, np.maximum(inside, whole - inside) ** 2, cells)
-    return (cut + add_up(cell, ~is_cut * level**2, cells)) / 4
+    whole = (pieces.value - base * pieces.size)[parts // cells]
+    cut = add_up(parts % cells, np.maximum(inside**2, (whole - inside) ** 2), cells)
+    reach = estimate.lopsided.reach(estimate.mean)[sensors]
+    return (cut + add_up(cell, ~is_cut * reach**2, cells)) / 4
 
 
 def _tilt(estimate: Estimate, sensors: Ints, part: Ints, block: Ints) -> Floats:

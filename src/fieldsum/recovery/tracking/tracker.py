@@ -23,8 +23,10 @@ from fieldsum.recovery.probes import Probes
 from fieldsum.recovery.rows import Rows
 from fieldsum.recovery.tracking.belief import Belief
 from fieldsum.recovery.tracking.checks import check
+from fieldsum.recovery.tracking.fears import Fears, Omens, feared_spread
 from fieldsum.recovery.tracking.first_guess import first_guess
 from fieldsum.recovery.tracking.habits import Habits
+from fieldsum.recovery.tracking.lopsided import Lopsided
 from fieldsum.recovery.tracking.motion import Motion
 from fieldsum.recovery.tracking.silence import RollCall, Silence, remoteness
 from fieldsum.recovery.tracking.weather import read_weather
@@ -62,6 +64,7 @@ class Tracker:
     habits: Habits
     silence: Silence
     motion: Motion
+    lopsided: Lopsided
     suspect: Ints
     """For how many more checks each sensor's block is on trial."""
 
@@ -73,18 +76,30 @@ class Tracker:
         belief = belief.ready_for(sums)
         belief = belief.loosened(0.0, guess.shared * probes.likeness(belief.blocks))
         habits = Habits(noise=FIRST_NOISE_SPREADS**2 * guess.own)
-        return cls._fresh(probes, belief, habits, Silence.none(np.full(count, guess.shared)))
+        return cls._fresh(
+            probes,
+            belief,
+            habits,
+            Silence.none(np.full(count, guess.shared)),
+            Lopsided.unknown(count),
+        )
 
     def rewound(self, forecast: Forecast) -> Self:
         """A tracker for a past round, of which only the forecast was kept."""
         mean, sigma, unwatched = (array.astype(np.float64) for array in forecast)
         belief = Belief.independent(self.probes.scale.low + mean, sigma**2)
-        return self._fresh(self.probes, belief, self.habits, self.silence.rewound(unwatched**2))
+        return self._fresh(
+            self.probes, belief, self.habits, self.silence.rewound(unwatched**2), self.lopsided
+        )
 
     @classmethod
-    def _fresh(cls, probes: Probes, belief: Belief, habits: Habits, silence: Silence) -> Self:
+    def _fresh(
+        cls, probes: Probes, belief: Belief, habits: Habits, silence: Silence, lopsided: Lopsided
+    ) -> Self:
         count = len(probes)
-        return cls(probes, belief, habits, silence, Motion.still(count), np.zeros(count, np.int8))
+        return cls(
+            probes, belief, habits, silence, Motion.still(count), lopsided, np.zeros(count, np.int8)
+        )
 
     @cached_property
     def _spread(self) -> float:
@@ -92,7 +107,7 @@ class Tracker:
         return max(float(np.sqrt(variance)), self.probes.scale.step)
 
     def step(
-        self, sums: Rows, tallies: Rows, roll: RollCall, rounds: int
+        self, sums: Rows, tallies: Rows, roll: RollCall, rounds: int, omens: Omens
     ) -> tuple[Self, Estimate, Forecast]:
         """Take in the round that is `rounds` after the last."""
         spread, remote = self._spread, remoteness(self.probes, sums.heard)
@@ -101,10 +116,14 @@ class Tracker:
         news = readings.against(sums)
         learnt = checked.belief.updated(news).scaled(rescale)
         known = readings.updated(news).scaled(rescale)
-        estimate = checked._estimate(known, learnt, sums, tallies, roll, remote, spread)
+        fears = Fears(self.probes, checked.silence, spread, omens)
+        estimate = checked._estimate(known, learnt, sums, tallies, roll, remote, fears)
 
         sigma = np.hypot(np.sqrt(readings.variance), checked.motion.unseen)
-        doubts = sigma + estimate.drift, estimate.unwatched + estimate.drift
+        doubts = (
+            np.maximum(sigma, fears.least_sigma) + estimate.drift,
+            estimate.unwatched + estimate.drift,
+        )
         forecast = Forecast(*np.array([readings.mean - self.probes.scale.low, *doubts], np.float32))
 
         ceiling = np.minimum(1, STRANGER_SPREADS * spread / np.sqrt(learnt.variance))
@@ -131,7 +150,10 @@ class Tracker:
             habits = habits.with_roughness(weather.roughness, least_noise)
         struck = (self.suspect > SUSPECT_CHECKS - STRUCK_CHECKS) | (weather.local > 0)
         silence = self.silence.after(rounds, roll, stir.change, stir.unwatched, struck)
-        moved = replace(self, belief=belief, habits=habits, silence=silence, motion=motion)
+        lopsided = self.lopsided.after(probes, sums.pieces(), belief.mean)
+        moved = replace(
+            self, belief=belief, habits=habits, silence=silence, motion=motion, lopsided=lopsided
+        )
         return moved, news.novelty(habits.noise)
 
     def _checked(self, sums: Rows, novelty: Floats, spread: float) -> tuple[Self, Belief, Floats]:
@@ -141,7 +163,9 @@ class Tracker:
         # A first surprise may be one probe's spike, gone next round. A second is a real change.
         lasting = np.where(self.suspect > 0, findings.missing, 0)
         belief = self._changed_for_good(lasting, sums.heard)
-        most = np.where(sums.heard, np.inf, (BYSTANDER_SPREADS * spread) ** 2)
+        most = np.where(
+            sums.heard, np.inf, (BYSTANDER_SPREADS * feared_spread(self.probes.scale, spread)) ** 2
+        )
         passing = np.minimum(findings.missing - lasting, most)
         passing += habits.spikes(spread).unnoticed(belief)
         readings = belief.loosened(habits.noise + passing)
@@ -174,15 +198,14 @@ class Tracker:
         tallies: Rows,
         roll: RollCall,
         remote: Floats,
-        spread: float,
+        fears: Fears,
     ) -> Estimate:
         """`known` is the belief about the readings, once it has learnt from the sums."""
         caution, unseen, pieces = self.habits.caution, self.motion.unseen, sums.pieces()
         known = replace(
             known, covariance=known.covariance * caution**2 + known.blocks.outer(unseen)
         )
-        known = known.loosened((self.silence.least_variance - known.variance).clip(0))
-        drift = self.silence.drift(self.probes, known, remote, spread)
+        known = known.loosened((fears.least_sigma**2 - known.variance).clip(0))
         return Estimate(
             scale=self.probes.scale,
             mean=known.mean + pieces.shared_out(pieces.residual(known.mean)),
@@ -190,10 +213,11 @@ class Tracker:
             covariance=known.covariance,
             level_sigma=np.sqrt(levels.variance) * caution,
             unwatched=np.hypot(np.sqrt(self.silence.unwatched) * caution, unseen),
-            drift=drift + pieces.shared_out(pieces.slack),
+            drift=fears.drift(known, remote) + pieces.shared_out(pieces.slack),
             presence=self.silence.presence(roll),
-            spread=spread,
-            spikes=self.habits.spikes(spread),
+            spread=fears.spread,
+            spikes=self.habits.spikes(fears.spread),
+            lopsided=self.lopsided,
             heard=sums.heard,
             pieces=pieces,
             tallies=tallies,

@@ -1,0 +1,146 @@
+"""What may have befallen the sensors that were not heard.
+
+One lost frame says nothing about a reading, and the filter's own doubt covers it. But silence is
+not always blind. A flood drowns the highest, a breach kills what it wets, and under a patch that
+stays silent anything may happen unseen. No sum can check those sensors, so each such story adds an
+allowance, as far as there is a sign of it or the silence has outlasted any repair.
+
+The constants are chosen in journal/bounds-that-hold.md and journal/the-long-silent.md.
+"""
+
+from collections.abc import Iterable
+from dataclasses import dataclass
+from functools import cached_property
+from typing import NamedTuple, Self
+
+import numpy as np
+from scipy.special import bdtrc
+
+from fieldsum.recovery.arrays import Floats, Ints
+from fieldsum.recovery.probes import Probes, Scale
+from fieldsum.recovery.rows import locate
+from fieldsum.recovery.tracking.belief import Belief
+from fieldsum.recovery.tracking.motion import BLIND_SPREAD_SPANS, JUMP_SPREADS, beyond
+from fieldsum.recovery.tracking.silence import Silence
+
+FLAT_GAIN = 6
+"""The most that a flat field's spread is enlarged by. Some ranges are far wider than any flood."""
+LOST_ROUNDS = (7, 11)
+"""Over these rounds of silence, a sensor goes from awaiting a repair to being lost."""
+LOST_SHARES = (0.3, 0.6)
+"""Over these shares of its neighbours lost too, it goes from being alone to being in a patch."""
+LONE_SPREADS, PATCH_SPREADS = 0.7, 3.5
+"""The standard deviation of a lost sensor, and how far a lost patch may have moved as one."""
+FORGOTTEN_ROUNDS = 432
+"""After this long, even the scattered lost may lean one way, by their share of a spread."""
+LONE_GAIN = 0.45
+"""No check reaches a silent sensor, so its doubt stays at least this share of the weather since."""
+HOLE_GAIN, HOLE_SPACINGS, HOLE_ROUNDS = 0.7, 3, (4, 12)
+"""Once a patch this deep has been silent this long, it may have moved so much more than its rim."""
+SIGN_FROM, SIGN_FULL = 2.0, 3.5
+"""Standard errors by which the silent must differ from their neighbours to seem picked out."""
+EXTRA_GAIN = 0.5
+"""If so, they may all have moved this much more, or less, than their surroundings."""
+PICKED_SIGMAS = 1.7
+"""The top share f of Gaussian errors average about this times (1 - f) standard deviations."""
+LEAST_STRUCK_SHARE, ALARM_ROUNDS = 0.05, 2
+ALARM_FROM, ALARM_FULL = 1.5, 2.5
+"""How unlikely, in powers of ten, it must be that chance put so many losses after a surprise."""
+
+
+class Omens(NamedTuple):
+    """Signs of a breach. It takes whole sensors, so what one channel sees is told to the rest."""
+
+    alarm: float
+    """From 0 to 1: whether losses keep following surprises."""
+    near: Ints
+    """The sensors around any that lately fell silent just after a surprise."""
+
+    @classmethod
+    def seen(cls, silence: Silence, probes: Probes, block: Ints, ids: Ints) -> Self:
+        lately = silence.struck & (silence.rounds > 0) & (silence.rounds < LOST_ROUNDS[1])
+        return cls(_alarm(silence, block), ids[lately[probes.nearest].any(axis=1)])
+
+    @classmethod
+    def pooled(cls, omens: Iterable[Self]) -> Self:
+        alarms, near = zip(*omens, strict=True)
+        return cls(max(alarms), np.concatenate(near))
+
+    def among(self, ids: Ints) -> Self:
+        """With `near` as places in `ids`, as one channel's tracker numbers its sensors."""
+        place, is_there = locate(ids, self.near)
+        return self._replace(near=place[is_there])
+
+
+NO_OMENS = Omens(0.0, np.zeros(0, np.int64))
+
+
+@dataclass(frozen=True, eq=False)
+class Fears:
+    """For one channel in one round."""
+
+    probes: Probes
+    silence: Silence
+    spread: float
+    omens: Omens
+    """Those of all the area's channels, as they stood before this one took in the round."""
+
+    @cached_property
+    def _lost(self) -> Floats:
+        return np.asarray(np.interp(self.silence.rounds, LOST_ROUNDS, [0, 1]))
+
+    @cached_property
+    def least_sigma(self) -> Floats:
+        """Errors that are each sensor's own."""
+        silence, feared = self.silence, feared_spread(self.probes.scale, self.spread)
+        struck = silence.struck.copy()
+        struck[self.omens.near] = True
+        unknown = feared * np.maximum(LONE_SPREADS * self._lost, struck & (silence.rounds > 0))
+        return np.asarray(np.maximum(LONE_GAIN * np.abs(silence.moved), unknown))
+
+    def drift(self, belief: Belief, remote: Floats) -> Floats:
+        """Errors that may lie the same way in all. `remote` is the distance from any heard."""
+        rounds, moved, nearest = self.silence.rounds, abs(self.silence.moved), self.probes.nearest
+        density = (rounds > 0)[nearest].mean(axis=1)
+        forgotten = np.minimum(rounds / FORGOTTEN_ROUNDS, 1) * density * self.spread
+        # A few that are picked out of a crowd may be the very ones that we underestimate.
+        picked = PICKED_SIGMAS * np.sqrt(belief.variance) * (1 - density) + EXTRA_GAIN * moved
+        drowned = (rounds > 0) * self._seem_picked(belief.mean) * picked
+        hole = beyond(HOLE_SPACINGS, remote) * np.interp(rounds, HOLE_ROUNDS, [0, 1])
+        patch = self._lost * np.interp(self._lost[nearest].mean(axis=1), LOST_SHARES, [0, 1])
+        swept = (rounds > 0) * max(self.omens.alarm, _alarm(self.silence, belief.blocks.block))
+        jumps = np.maximum(PATCH_SPREADS * patch, JUMP_SPREADS * swept)
+        unseen = jumps * feared_spread(self.probes.scale, self.spread)
+        return np.asarray(forgotten + drowned + np.maximum(hole * HOLE_GAIN * moved, unseen))
+
+    def _seem_picked(self, level: Floats) -> float:
+        """From 0 to 1. A lost frame is blind to what it held, but a flood takes the highest."""
+        standing = level - level[self.probes.nearest].mean(axis=1)
+        scores = [
+            abs(standing[group].sum()) / (standing.std() * np.sqrt(group.sum()))
+            for group in (self.silence.rounds > 0, self.silence.rounds > 2)
+            if group.any() and standing.std() > 0
+        ]
+        return float(np.interp(max(scores, default=0), [SIGN_FROM, SIGN_FULL], [0, 1]))
+
+
+def feared_spread(scale: Scale, spread: float) -> float:
+    """The unit of what may befall the silent. Water that lies flat on a dry day can still rise."""
+    return float(np.clip(BLIND_SPREAD_SPANS * scale.span, spread, FLAT_GAIN * spread))
+
+
+def _alarm(silence: Silence, block: Ints) -> float:
+    """From 0 to 1. A breach surprises a block and then silences it, block after block.
+
+    One link may silence many at once, just as a front arrives. So the losses must have begun
+    in several rounds, and sensors of one block that fell silent together are one loss.
+    """
+    rounds, is_struck = silence.rounds, silence.struck
+    gone, present = rounds > 1, rounds == 0
+    if len(np.unique(rounds[gone & is_struck])) < ALARM_ROUNDS:
+        return 0.0
+    loss = block << 32 | rounds
+    losses, struck = (len(np.unique(loss[some])) for some in (gone, gone & is_struck))
+    usual = max(LEAST_STRUCK_SHARE, is_struck[present].sum() / (present.sum() + 1))
+    chance = max(float(bdtrc(struck - 1, losses, usual)), 10**-ALARM_FULL)
+    return float(np.interp(-np.log10(chance), [ALARM_FROM, ALARM_FULL], [0, 1]))

@@ -1,0 +1,89 @@
+"""Recognising a channel on which one sensor may hold most of a sum, such as the flow of rivers.
+
+The filter takes neighbours to differ by about the same amount everywhere, and shares out evenly
+what it cannot place. So its own belief never looks lopsided, and only the bare sums can tell.
+Readings that are crowded at one end, their *base*, can only differ widely from their neighbours if
+a few of them are far from it. The sign is therefore the scatter, over the mean distance from there.
+
+The constants are chosen in journal/a-long-tail.md.
+"""
+
+from dataclasses import dataclass
+from typing import Self
+
+import numpy as np
+from scipy.spatial import KDTree
+
+from fieldsum.recovery.arrays import Floats
+from fieldsum.recovery.probes import NEAREST, Probes
+from fieldsum.recovery.rows import Rows
+
+SIGN_FROM, SIGN_FULL = 0.85, 1.2
+"""A bell curve gives about a half, and an exponential curve a little over one."""
+DOUBTFUL_PIECES = 4
+"""A few pieces may all miss the tail, so the sign at the rail gains this over their number."""
+SIGN_RISE, SIGN_FALL = 0.5, 0.1
+"""It is slow to fade, as the sensor that gave it may merely have gone unheard."""
+BASE_MARGIN = 0.5
+"""Single sensors may lie this much further from the mean than the most extreme piece does."""
+STRANGER_GAIN = 3
+"""A sensor that was never heard may outdo all those that were by this much."""
+FEWEST_PIECES = 3
+
+
+@dataclass(frozen=True)
+class Lopsided:
+    sign: float
+    base: float
+    most: Floats
+    """By sensor, its distance from `base` if it held all of the last piece that it was in, or NaN.
+    The unit is the mean distance of all sensors, so that it grows when they do."""
+
+    @classmethod
+    def unknown(cls, count: int) -> Self:
+        return cls(0.0, 0.0, np.full(count, np.nan))
+
+    @property
+    def share(self) -> float:
+        """From 0 to 1: how far the bounds should allow for it."""
+        return float(np.interp(self.sign, [SIGN_FROM, SIGN_FULL], [0, 1]))
+
+    def reach(self, levels: Floats) -> Floats:
+        """`most` in the channel's unit, given what every sensor is believed to read."""
+        stranger = STRANGER_GAIN * np.fmax.reduce(self.most, initial=1)
+        return np.nan_to_num(self.most, nan=stranger) * float(np.abs(levels - self.base).mean())
+
+    def after(self, probes: Probes, pieces: Rows, levels: Floats) -> Self:
+        if len(pieces) < FEWEST_PIECES:
+            return self
+        sign, base = _sign_and_base(probes, pieces)
+        if self.sign:
+            rate = pieces.heard.mean() * (SIGN_RISE if sign > self.sign else SIGN_FALL)
+            sign = float(self.sign + rate * (sign - self.sign))
+        unit = max(np.abs(levels - base).mean(), probes.scale.step)
+        held = np.abs(pieces.value - base * pieces.size) / unit
+        return type(self)(sign, base, np.where(pieces.heard, held[pieces.row_of], self.most))
+
+
+def _sign_and_base(probes: Probes, pieces: Rows) -> tuple[float, float]:
+    """The readings may be crowded at the channel's limit, its *rail*, or at their own edge."""
+    means, scale = pieces.value / pieces.size, probes.scale
+    mean, grain = float(means.mean()), max(scale.step, float(np.mean(pieces.slack / pieces.size)))
+    squares = (means - _surroundings(probes, pieces, means)) ** 2
+    edge = min(means.min() - mean, means.max() - mean, key=abs)
+    rail = min(scale.low - mean, scale.high - mean, key=abs)
+    at_edge = np.sqrt(squares.mean()) / (abs(edge) + grain)
+    # Large pieces hide a tail, but their sensors scatter sqrt(n) times as much as they do.
+    at_rail = np.sqrt((squares * pieces.size).mean()) / (abs(rail) + grain)
+    at_rail *= 1 + DOUBTFUL_PIECES / len(pieces)
+    # A few pieces can point to the wrong side, so the rail is preferred if it is near.
+    base = mean + (rail if at_rail > SIGN_FROM / 2 else (1 + BASE_MARGIN) * edge)
+    return float(max(at_edge, at_rail)), float(np.clip(base, scale.low, scale.high))
+
+
+def _surroundings(probes: Probes, pieces: Rows, means: Floats) -> Floats:
+    """For each piece, the median of those nearest to it, so that a storm's edge is no tail."""
+    centres = np.column_stack([pieces.total(axis[pieces.sensor]) for axis in probes.xy.T])
+    centres /= pieces.size[:, None]
+    near = KDTree(centres).query(centres, min(NEAREST + 1, len(pieces)))[1]
+    return np.asarray(np.median(means[near], axis=1))
