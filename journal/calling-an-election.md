@@ -25,3 +25,18 @@ split every vote.
 The request is one that an out-of-date member may send at any time, so Raft's safety does not depend on when it is
 sent. A needless one costs an election of under a second. It is in the server's private format, which is one more
 reason why the version is pinned. A test holds the server to it.
+
+## Measured
+
+`python -m benchmarks.store.failover`, twelve trials a row, on a busy machine. It gives the longest pause that any
+of six clients saw.
+
+| a member is | before: median | worst | now: median | worst |
+| --- | --- | --- | --- | --- |
+| killed | 7.1 s | 7.7 s | 3.1 s | 5.3 s |
+| paused | 7.1 s | 8.2 s | 5.2 s | 5.9 s |
+
+After a pause, most of what is left is the three roll calls for which a client stays with a silent member. At national
+size, with the leader killed, the p99 fell from between 7.4 and 11.0 s to 5.0, in one run. There one of four first calls
+failed to bring a leader, and the second call did. In the fault test's [run L](chaos.md#every-run), no election was
+called except after a fault of a member.

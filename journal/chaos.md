@@ -97,7 +97,8 @@ All were on one 32-core machine that other work kept at a load of 15 to 55.
 | H, seed 1 | 2320c69 | 40 | Passed all 18, **with little to spare**: answers were 13.9 s late after one member was cut off. The answers had a leader again in 7 s, but the stream of checkpoints took 14 s to elect one, and that of fields 25 s. A worker waited for its writes to both, though they can be recomputed. It now makes them in the background |
 | I, seeds 1 and 2, `--faults 28` | dfefc48 | 56 | **Passed all 18**, after the last fixes, run once by someone who wrote none of them. 42,988 requests, 3,378 subscriptions and 16,200 revisions; bounds held for 100.0% of each kind. The worst delay after a single failure was 9.6 s for writes, 8.6 for reads and 8.4 for answers. After the two cuts of a member, answers were at most 5.9 s late |
 | J, the same | 5f0b8af | 56 | **Failed three of the 18 checks**, [in four places](#run-j), and was not run again. No query or published answer was lost or changed, over 42,730 requests, 3,464 subscriptions and 16,507 revisions |
-| K, the same | 818d101 | 56 | **Passed all 18**, after two fixes for run J, run once by someone who wrote neither. 41,838 requests, 3,508 subscriptions and 16,496 revisions; bounds held for 99.6% or more of each kind. The worst delay after a single failure was 9.0 s for writes, 8.1 for reads and 8.5 for answers. The machine was quieter than in run J, at a load of 4 to 18. **Run J's two other failures did not recur, but are not mended** |
+| K, the same | 818d101 | 56 | **Passed all 18**, after two fixes for run J, run once by someone who wrote neither. 41,838 requests, 3,508 subscriptions and 16,496 revisions; bounds held for 99.6% or more of each kind. The worst delay after a single failure was 9.0 s for writes, 8.1 for reads and 8.5 for answers. The machine was quieter than in run J, at a load of 4 to 18. Run J's two other failures did not recur, but were not yet mended |
+| L, seeds 11 and 12 | b8e5772 | 80 | **Passed all 18**, with all of run J mended; run by the author of the last fixes, at a load of about 20 to 35. 50,471 requests, 3,974 subscriptions and 25,056 revisions; bounds held for 100.0% of each kind. The worst delay after a single failure was 7.9 s for writes, 5.3 for reads and 7.4 for answers |
 
 Runs A, C, E and F together are 496 faults in which no query or answer was lost or changed. `make chaos SEEDS="1 2 3 4"` repeats
 run C, in a quarter of an hour on about nine cores. `python -m chaos 1 2 3 4 --faults 28` takes ten minutes.
@@ -158,7 +159,7 @@ Mistakes in the test itself, each mended without touching a limit, a seed or the
 ## Run J
 
 It differs from run I only in how some bounds are worked out. Both shared the machine, at a load of 20 to 37.
-The first and third were then traced and mended, as told below the table.
+All four were later traced and mended, as told below the table.
 
 | seed | what a client saw | what is known |
 | --- | --- | --- |
@@ -173,8 +174,9 @@ in the same instant. Solving marked the sums as counted before they had been wei
 queries. They are now weighed first.
 
 **The answer after a cancellation** could be made to happen by stalling a worker's watch on the
-queries. A worker now asks a quorum for them before it acts on a base's closing. Each fix has a test
+queries. A worker was made to ask a quorum for them before it acted on a base's closing. Each fix has a test
 that fails without it.
 
-The other two are **not mended**. A cancellation that is refused with 503 may still be written later,
-and nothing fences it against an answer published in between.
+**The cancellation that landed late** needed more than that read, and replaced it: see
+[fencing a cancellation](fencing-a-cancellation.md). **The slow read** was an election that failed at the first
+try: see [calling an election](calling-an-election.md).

@@ -47,3 +47,11 @@ among the answers, which are kept for good: 31 million of them from each server 
 
 The recent answers were first bounded by count. A national map is a megabyte, so they are bounded in
 bytes.
+
+## Clients that stall
+
+A subscriber used to be given up on when one write had waited a minute. An independent check found that wrong both
+ways: a reader of 1 KB a second was dropped, and the sockets of 60 that read nothing were still open after two
+minutes, each holding up to 4 MB, since closing waits for the buffer to drain. Aborting the socket would have mended
+only the second. The kernel now judges (`TCP_USER_TIMEOUT`), as it alone sees whether bytes are taken. The same check
+held connections open for ever with half a request and no token, so a request now has 75 s to arrive.

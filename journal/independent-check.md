@@ -176,7 +176,7 @@ its name could be neither read nor cancelled, nor the field of such a channel re
 members stopped `up` without being named.
 
 **G. The fault test failed at 5f0b8af,** in four places, having passed at dfefc48. The fix between them touches
-only bounds, so these are probably rare and older. [Run J](chaos.md#run-j) has them. **Two are mended.**
+only bounds, so these are probably rare and older. [Run J](chaos.md#run-j) has them. Two were mended at once, and the rest later.
 A fourth checker, who wrote none of the system, then ran these once each. The sites and draws were not repeated.
 
 | commit | what | seed | result |
@@ -194,6 +194,9 @@ doubts, none of which was reproduced:
 - Every closing now waits for a quorum on the queries' stream, so a slow election there delays answers.
 - Solving a round again still marks all late sums as counted, even for a query that gained under 5% and is not
   revised. Two gains of 3%, with a solving between them, make no revision.
+
+All three have since been mended: the first two by [a fence](fencing-a-cancellation.md), and the third
+[by counting for each query](which-late-data-is-worth-a-revision.md#gains-that-were-lost).
 
 **Still poor, though no promise is broken,** at 8846620:
 

@@ -80,14 +80,29 @@ and merging a tenth.
 
 ## Measured again
 
-All three runs play frames recorded at d5534cf. Every answer was within its bound, and the engine took 10.2 GB.
+All these runs play frames recorded at d5534cf. Every answer was within its bound, and the engine took 10.2 GB.
 
 | p99, seconds | round 0 | round 1 | later rounds | worker killed | leader killed |
 | --- | --- | --- | --- | --- | --- |
 | d5534cf, on a busy machine | 2.9 | 2.9 | 2.6 to 3.2 | 5.8 | 7.4 |
 | 617b63e | **31.8** | **10.9** | 2.5 to 2.9 | 7.4 | 11.0 |
 | 617b63e, again | 3.0 | 1.9 | 2.3 to 2.7 | 5.3 | 7.5 |
+| 535a647, traced, on a busy machine | 4.4 | 3.7 | 3.1 to 3.9 | 7.7 | 9.2 |
+| 7a3e04c | 2.3 | 2.5 | 1.8 to 2.3 | 5.5 | 5.0 |
 
-The second run's first two rounds miss the 5 s by far, and we did not find why. It did not recur. Between the two
-commits a worker began to ask for the queries at each closing, and to write snapshots in the background.
 At 617b63e, 16 workers did 77.6 area-rounds a second; four were not timed again.
+
+### The slow first rounds
+
+The second run's first two rounds miss the 5 s by far. We suspected the worker's new read of the queries at each
+closing. That run kept no logs, so we traced another, and found that **the service had not finished starting.**
+
+The benchmark starts the site's clock 45 s after it begins to launch the roles, ready or not. The supervisor launched
+them one by one, and the 200 bases first, which took 34 s on the busy machine. Only then came the workers, which need
+12 CPU-s each to load the site, the plan and 4,100 queries. The early ones also took up the areas of the late. The
+last area was ready 9 s after the clock had started, and under a second before the first closing. So any further
+delay in starting goes straight into the first rounds. That fits the 32 s, though we did not reproduce them.
+
+Workers and API servers are now launched before the bases, which need under a CPU-second each. In the last run every
+worker had taken up its areas some 35 s before the clock started. The machine was quieter too, so one run does not say
+how much is due to the order. The benchmark's 45 s were left as they were.

@@ -6,8 +6,8 @@ spans 200 areas and is about a megabyte.
 
 **Cheap to decide.** Late sums are decoded with the round that carried them, and only marked against
 who was heard. The model runs again only if some query has gained a set share of its members, and
-only such queries are reported. A query larger than the area is judged as if it were the area's
-size, or a whole base's backlog would never revise the national map.
+only such queries are reported. Each area judges by its own share of the members,
+or a whole base's backlog would never revise the national map.
 
 **Measured** with `python -m benchmarks.revision_rule`: one simulated day of 6,000 sensors with faults,
 5,760 first answers, and the same deliveries for every rule.
@@ -42,3 +42,20 @@ verdict kept for a day. Worse, on a 60,000-sensor site where half the answers we
 reasons, rounds went from 2 to 6 CPU-s once stranded sums began to arrive. It was removed. And at
 6,000 sensors even "any" adds only a quarter to two fifths to the engine's time: the bar is there for
 the subscribers more than for the engine.
+
+## Gains that were lost
+
+Two kinds of late data could pass 5% and still make no revision.
+
+- **A solving in between.** Solving a round again, for any query, marked all its late sums as counted. So two gains
+  of 3% were each forgotten. A late mark now stays, and each query remembers how many were behind its last partial.
+  Keeping the marks for each query would have done the same, at a byte for each member, query and round.
+- **Gains in several areas.** Each area held its own gain against the whole query, so 3% in each of two was not
+  enough. Each now holds it against its own share of the members. If the whole gains 5%, some share does.
+
+| on the `faults` example, at eeebb34 | later revisions | answers made ok | contributors gained | engine CPU-s |
+| --- | --- | --- | --- | --- |
+| before | 673 | 86 | 90,812 | 21 to 22 |
+| now | 763 | 90 | 97,314 | 22 |
+
+A gain that stays under 5% in every area still makes no revision. Questions about the past do use it.
