@@ -15,7 +15,7 @@ equations of 60 of the check's worlds, and of six runs of `faults` and `one-base
 | a few dead among the living | a least sigma, since the checks of their block shrink theirs too (`LONE_GAIN`) | no change that we could measure at 0.35; set to 0.45, as the soil's gains vary by that | yes |
 | a whole area silent, its rain gauges last seen dry | unseen weather is measured against the range, if the field was flat | 26 misses became 0 | yes |
 | a breach wets sensors, and then kills them | fear any sensor that fell silent just after its block failed a check | 16 wrong `ok` answers became 9, but false alarms cost a run of `faults` 3 maps | no |
-| | **fear all the silent, once such losses are too many for chance** (`Silence._alarm`) | over four seeds, 35 became 6 | yes |
+| | **fear all the silent, once such losses are too many for chance** (`_alarm` in fears.py) | over four seeds, 35 became 6 | yes |
 | a quarter of probes fail | see below | a count that held in 78% now holds | yes |
 
 Our first guess, that the errors came from a drifting pace, was wrong: the rim showed no sign round by

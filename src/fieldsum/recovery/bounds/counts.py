@@ -39,7 +39,7 @@ class Marginals(NamedTuple):
         sigma, z, lopsided = estimate.sigma[sensors], sigmas(risk(confidence)), estimate.lopsided
         # Where a few sensors hold most of each sum, all the others are overestimated together.
         misplaced = z * sigma + np.abs(estimate.mean[sensors] - lopsided.base)
-        misplaced *= lopsided.share * estimate.heard[sensors]
+        misplaced *= lopsided.for_heard * estimate.heard[sensors]
         return cls(
             estimate.mean[sensors],
             sigma,

@@ -51,9 +51,8 @@ def total_over(estimate: Estimate, sensors: Ints, cell: Ints, cells: int) -> Tot
     spikes = estimate.spikes.chance * add_up(cell, is_open & ~estimate.heard[sensors], cells)
     failures = add_up(cell, is_open * (1 - presence), cells)
     variance, sway = _doubt(estimate, sensors[is_open], cell[is_open], cells)
-    if estimate.lopsided.share:
-        misplaced = _misplaced(estimate, sensors[is_open], cell[is_open], cells)
-        variance = variance + estimate.lopsided.share * misplaced
+    if estimate.lopsided.for_heard:
+        variance = variance + _misplaced(estimate, sensors[is_open], cell[is_open], cells)
     return Totals(
         np.bincount(cell, minlength=cells).astype(np.float64),
         add_up(cell, presence, cells),
@@ -91,17 +90,18 @@ def _doubt(estimate: Estimate, sensors: Ints, cell: Ints, cells: int) -> tuple[F
 def _misplaced(estimate: Estimate, sensors: Ints, cell: Ints, cells: int) -> Floats:
     """A variance for where one sensor may hold most of a sum.
 
-    Two standard deviations put all of a cut piece on one side, or double a silent sensor.
+    Two standard deviations put all of a cut piece on one side of the border, or all of a silent
+    sensor's last piece in that sensor.
     """
-    pieces, base = estimate.pieces, estimate.lopsided.base
-    level, row = estimate.mean[sensors] - base, pieces.row_of[sensors]
+    pieces, lopsided = estimate.pieces, estimate.lopsided
+    level, row = estimate.mean[sensors] - lopsided.base, pieces.row_of[sensors]
     is_cut = row >= 0
     parts, part = np.unique((row * cells + cell)[is_cut], return_inverse=True)
     inside = add_up(part, level[is_cut], len(parts))
-    whole = (pieces.value - base * pieces.size)[parts // cells]
+    whole = (pieces.value - lopsided.base * pieces.size)[parts // cells]
     cut = add_up(parts % cells, np.maximum(inside**2, (whole - inside) ** 2), cells)
-    reach = estimate.lopsided.reach(estimate.mean)[sensors]
-    return (cut + add_up(cell, ~is_cut * reach**2, cells)) / 4
+    silent = add_up(cell, ~is_cut * lopsided.reach(estimate.mean)[sensors] ** 2, cells)
+    return (lopsided.for_heard * cut + lopsided.for_silent * silent) / 4
 
 
 def _tilt(estimate: Estimate, sensors: Ints, part: Ints, block: Ints) -> Floats:

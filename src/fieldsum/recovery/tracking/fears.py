@@ -108,7 +108,9 @@ class Fears:
         drowned = (rounds > 0) * self._seem_picked(belief.mean) * picked
         hole = beyond(HOLE_SPACINGS, remote) * np.interp(rounds, HOLE_ROUNDS, [0, 1])
         patch = self._lost * np.interp(self._lost[nearest].mean(axis=1), LOST_SHARES, [0, 1])
-        swept = (rounds > 0) * max(self.omens.alarm, _alarm(self.silence, belief.blocks.block))
+        # A frame lost just now is an everyday thing, except at the edge of a silence that grows.
+        gone = (rounds > 0) & (rounds > 1)[nearest].any(axis=1)
+        swept = gone * max(self.omens.alarm, _alarm(self.silence, belief.blocks.block))
         jumps = np.maximum(PATCH_SPREADS * patch, JUMP_SPREADS * swept)
         unseen = jumps * feared_spread(self.probes.scale, self.spread)
         return np.asarray(forgotten + drowned + np.maximum(hole * HOLE_GAIN * moved, unseen))

@@ -18,8 +18,11 @@ from fieldsum.recovery.arrays import Floats
 from fieldsum.recovery.probes import NEAREST, Probes
 from fieldsum.recovery.rows import Rows
 
-SIGN_FROM, SIGN_FULL = 0.85, 1.2
-"""A bell curve gives about a half, and an exponential curve a little over one."""
+SIGNS_FOR_HEARD, SIGNS_FOR_SILENT = (0.7, 1.05), (0.85, 1.2)
+"""Where allowing for it begins, and is full. A bell curve gives about a half, and an exponential
+curve about one. A false alarm about the heard is the cheaper, as steering then cuts their zones."""
+RAIL_SIGN = 0.42
+"""From here the rail is taken as the base, since a few pieces can point to the wrong side."""
 DOUBTFUL_PIECES = 4
 """A few pieces may all miss the tail, so the sign at the rail gains this over their number."""
 SIGN_RISE, SIGN_FALL = 0.5, 0.1
@@ -44,9 +47,13 @@ class Lopsided:
         return cls(0.0, 0.0, np.full(count, np.nan))
 
     @property
-    def share(self) -> float:
+    def for_heard(self) -> float:
         """From 0 to 1: how far the bounds should allow for it."""
-        return float(np.interp(self.sign, [SIGN_FROM, SIGN_FULL], [0, 1]))
+        return float(np.interp(self.sign, SIGNS_FOR_HEARD, [0, 1]))
+
+    @property
+    def for_silent(self) -> float:
+        return float(np.interp(self.sign, SIGNS_FOR_SILENT, [0, 1]))
 
     def reach(self, levels: Floats) -> Floats:
         """`most` in the channel's unit, given what every sensor is believed to read."""
@@ -76,8 +83,7 @@ def _sign_and_base(probes: Probes, pieces: Rows) -> tuple[float, float]:
     # Large pieces hide a tail, but their sensors scatter sqrt(n) times as much as they do.
     at_rail = np.sqrt((squares * pieces.size).mean()) / (abs(rail) + grain)
     at_rail *= 1 + DOUBTFUL_PIECES / len(pieces)
-    # A few pieces can point to the wrong side, so the rail is preferred if it is near.
-    base = mean + (rail if at_rail > SIGN_FROM / 2 else (1 + BASE_MARGIN) * edge)
+    base = mean + (rail if at_rail > RAIL_SIGN else (1 + BASE_MARGIN) * edge)
     return float(max(at_edge, at_rail)), float(np.clip(base, scale.low, scale.high))
 
 
