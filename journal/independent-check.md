@@ -1,9 +1,9 @@
 # An independent check of every promise
 
-The system has been checked three times, each time without having written any of its code, and starting
+The system has been checked five times, each time without having written any of its code, and starting
 from the five promises, the README and docs/. The second check made its own list, and then went where
 the first and [the fault test](chaos.md) had not. The third repeated it at dfefc48, and again at 5f0b8af,
-which has one more fix.
+which has one more fix. A fourth checker repeated the fault tests, and a fifth tried [what operators rely on](#what-operators-rely-on).
 The sites come from a generator that is not ours, so they are not in the repository. Their records were
 judged by a program that imports none of fieldsum.
 
@@ -53,14 +53,41 @@ those of dfefc48, and results hold at 5f0b8af too.
 
 The third check found the list incomplete, and added the last four rows. Cursors, repeated saves, stale
 reads and bad disks are the fault test's. Power loss, a member's full disk and wrong clocks were tried
-[on real machines](machines-that-fail.md). **These claims have had no independent check,** whatever
-the project's own tests say of them:
+[on real machines](machines-that-fail.md).
 
-- the console, systemd, HTTPS, and replacing a member at a new address;
-- the ends of the retention periods, a base's full disk, and a damaged store of one;
-- the API's other limits, and that a slow subscriber delays no one;
-- admission's verdicts, and that each is weighed with every query saved before it;
-- that a compiled simulator gives the same record, and the README's measured figures.
+### What operators rely on
+
+A fifth checker tried what was left, on running sites of 100 to 500 sensors, mostly under clients that
+save, read and follow the feed. It began at 535a647, and repeated all 211 tests at eeebb34, after the fixes.
+
+| claim | tried by | at first | at eeebb34 |
+| --- | --- | --- | --- |
+| The steps for several machines; HTTPS | seven hosts on loopback, each with only its listed secrets, not as root | held | held |
+| The units | `systemd-analyze verify`; their commands in a hand-made copy of their sandbox | no step made the backup's folder; backups were readable by all | held |
+| A member is replaced at a new address | twice, once with a second member waiting; the old one came back | held | held |
+| A damaged member is noticed and mended | one bit in its raw sums; spoilt checksums and one bit in its answers | **unnoticed: a past round gave 4 of its 144 readings** | held |
+| A damaged store of one stops and says so | 11 kinds of damage | **with its checksums spoilt too, 73 of 147 answers were lost and published anew**; a spoilt `meta.inf` went unexplained | held; for `meta.inf` it runs, serves nothing and names the cure |
+| A store of one survives a full disk; a bad backup is refused; one member is restored into three | a small disk; three spoilt backups | held (the first two were first tried at 58e9367) | held |
+| A base's full or damaged disk costs only coverage | a small disk; flipped bits in a backlog; a ruined journal | held | held |
+| Retention ends sums and fields, and nothing else | 50 s and 20 s, with kills, a wipe and longer stops | held, but a refusal said that no sensor had been heard | held |
+| Each limit of the API | 5,100 subscribers, 200 computations; `requests`, `reads_per_s` and `export_values` set low | held; unfinished requests were kept for ever | **one failed**, see below |
+| A slow subscriber delays no one and misses nothing; a stuck one is dropped | 60 stuck and two slow | stuck ones kept their sockets, and a slow one was given up on | **one failed**, see below |
+| Admission's verdicts, each weighed with all before it | 64 saves on two servers, with 0.35 years to spare, under kills | held | held |
+| The console shows what was published, and when it is cut off | Chromium, through five outages; 156 rows held against the API | a silent server looked live for 40 s | held |
+| Slow webhooks hold up no other; a key is known after a restart; a site's mistakes are placed | 41 that hang or drip; four mistakes | held | held |
+| The tutorial, the language and the guide to a site work as written | every block, on the demo | the guide's sample report was stale | the same; mended at 9dfa0e7 |
+| A compiled simulator gives the same record | four worlds | held | held |
+
+**Two tests failed in the repeat,** with four clusters sharing four cores. Beside stuck subscribers, a fast one's
+p99 rose from 0.44 to 1.64 s; and of 136 computations too many, only 45 were refused within 3 s. Nothing was
+changed for them. In the first run, and in one more on its own at 9dfa0e7, the p99 stayed within 0.2 s and all 136
+were refused. Want of CPU is the likely cause, but was not shown to be.
+
+The test of `meta.inf` was changed to follow the cure; another reader found it too lax, and it passed with that
+reader's additions. Five mistakes in the checker's own scripts, such as a level judged as a moisture, were mended.
+
+**Not checked:** the units under systemd itself, which this machine does not run; the limits of 1,008 answers
+and 2,500 area-rounds to a question; a base's 0.3 MB a day; and the README's measured figures.
 
 ## The sites
 
