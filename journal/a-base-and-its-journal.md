@@ -33,3 +33,5 @@ base that no sensor holds. Someone who can record the link can still replay an o
 
 Each role's output passes through the supervisor, which drops what it cannot write. With log files
 handed straight to the roles, a full disk would have made the report of a full disk raise an error.
+That could still happen to a base run by hand with its output sent to a file, and the error came before
+the base had forgotten the frame that it could not keep. It now forgets first, and survives the log.
