@@ -16,7 +16,7 @@ from typing import NamedTuple, Self
 import numpy as np
 from scipy.special import bdtrc
 
-from fieldsum.recovery.arrays import Floats, Ints
+from fieldsum.recovery.arrays import Flags, Floats, Ints
 from fieldsum.recovery.probes import Probes, Scale
 from fieldsum.recovery.rows import locate
 from fieldsum.recovery.tracking.belief import Belief
@@ -43,6 +43,9 @@ EXTRA_GAIN = 0.5
 """If so, they may all have moved this much more, or less, than their surroundings."""
 PICKED_SIGMAS = 1.7
 """The top share f of Gaussian errors average about this times (1 - f) standard deviations."""
+SPREADING_SPREADS, SPREADING_ROUNDS, SPARED_SHARE = 2.1, 5, 0.5
+"""How far a spreading silence may have moved, for how long its first losses count, and how many
+surprised sensors may still be heard for each that was lost."""
 LEAST_STRUCK_SHARE, ALARM_ROUNDS = 0.05, 2
 ALARM_FROM, ALARM_FULL = 1.5, 2.5
 """How unlikely, in powers of ten, it must be that chance put so many losses after a surprise."""
@@ -111,9 +114,29 @@ class Fears:
         # A frame lost just now is an everyday thing, except at the edge of a silence that grows.
         gone = (rounds > 0) & (rounds > 1)[nearest].any(axis=1)
         swept = gone * max(self.omens.alarm, _alarm(self.silence, belief.blocks.block))
-        jumps = np.maximum(PATCH_SPREADS * patch, JUMP_SPREADS * swept)
+        jumps = np.maximum.reduce(
+            [PATCH_SPREADS * patch, JUMP_SPREADS * swept, SPREADING_SPREADS * self._spreading()]
+        )
         unseen = jumps * feared_spread(self.probes.scale, self.spread)
         return np.asarray(forgotten + drowned + np.maximum(hole * HOLE_GAIN * moved, unseen))
+
+    def _spreading(self) -> Floats:
+        """From 0 to 1, at a silence that began with a surprise and has grown again in this round.
+
+        This is a breach before the alarm can know it, unless those that were heard were surprised
+        too. Then it is more likely a storm's front, at which a link happened to fail.
+        """
+        rounds, struck = self.silence.rounds, self.silence.struck
+        lately = struck & (rounds > 0) & (rounds < SPREADING_ROUNDS)
+        spared = (struck & (rounds == 0)).sum() / max(lately.sum(), 1)
+        growing = self._silent_around(lately & (rounds > 1)) & (rounds == 1)
+        return np.asarray(max(0, 1 - spared / SPARED_SHARE) * self._silent_around(growing))
+
+    def _silent_around(self, some: Flags) -> Flags:
+        """The silent neighbours of `some`, and theirs."""
+        for _ in range(2):
+            some = some[self.probes.nearest].any(axis=1) & (self.silence.rounds > 0)
+        return some
 
     def _seem_picked(self, level: Floats) -> float:
         """From 0 to 1. A lost frame is blind to what it held, but a flood takes the highest."""

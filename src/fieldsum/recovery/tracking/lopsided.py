@@ -29,7 +29,7 @@ SIGN_RISE, SIGN_FALL = 0.5, 0.1
 """It is slow to fade, as the sensor that gave it may merely have gone unheard."""
 BASE_MARGIN = 0.5
 """Single sensors may lie this much further from the mean than the most extreme piece does."""
-STRANGER_GAIN = 3
+STRANGER_GAIN = 10
 """A sensor that was never heard may outdo all those that were by this much."""
 FEWEST_PIECES = 3
 
