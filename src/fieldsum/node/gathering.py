@@ -22,8 +22,8 @@ from fieldsum.node.voice import ACK, Voice
 from fieldsum.protocol import frames
 from fieldsum.protocol.frames import Frame
 from fieldsum.protocol.hardware import Send
-from fieldsum.protocol.plan import Place
-from fieldsum.protocol.sums import decode_rolls
+from fieldsum.protocol.plan import Grandchild, Place, Witness
+from fieldsum.protocol.sums import Section, decode_rolls
 
 HEAVY: Final = 4
 """So many readings are worth every ask, and holding a frame for."""
@@ -47,13 +47,20 @@ def sends_twice(is_wanted: bool, carried: int) -> bool:
 
 
 @dataclass(slots=True)
-class Grandchild:
-    """One that can be overheard."""
+class Lookout:
+    """How it stands with one grandchild."""
 
     place: Place
+    is_audible: bool
+    witness: Witness | None
     frame: Frame | None = None
     weight: int = 0
     asks: int = 0
+    asked_tick: int = 0
+    last_tick: int = 0
+    """Until when it, or its witness, will be asked."""
+    has_arrived: bool = False
+    """In the child's frame."""
 
 
 @dataclass(slots=True)
@@ -61,15 +68,25 @@ class Watch:
     """How it stands with one child."""
 
     child: Child
-    grandchildren: list[Grandchild]
+    grandchildren: list[Lookout]
     copies: int
     """How many it is expected to send unasked."""
     last_attempt: int
+    awaited: int
+    """The readings that it usually brings, less any that it has brought."""
     heard: bool = False
+    is_short: bool = False
+    """Its frame came without a heavy grandchild's sums."""
     excused: bool = False
 
     def missing(self) -> int:
-        return self.child.weight - sum([grandchild.weight for grandchild in self.grandchildren])
+        return self.awaited - sum([g.weight for g in self.grandchildren if not g.has_arrived])
+
+    def lacks(self, grandchild: Lookout) -> bool:
+        """A grandchild that has left is soon not lacked, for the child then usually brings less."""
+        subtree = grandchild.place.subtree
+        is_missed = grandchild.frame is None and not grandchild.has_arrived
+        return is_missed and subtree >= HEAVY and self.missing() >= max(HEAVY, subtree // 2)
 
     def is_urgent(self) -> bool:
         child = self.child
@@ -84,7 +101,7 @@ class Gathering:
         self,
         voice: Voice,
         children: Children,
-        grandchildren: Mapping[int, tuple[Place, ...]],
+        grandchildren: Mapping[int, tuple[Grandchild, ...]],
         round_: int,
         attempts: int,
         copies: int,
@@ -100,16 +117,34 @@ class Gathering:
             below = grandchildren.get(child.node, ()) if child.silent < GONE else ()
             unasked = max(copies, 1 + sends_twice(is_wanted, child.weight))
             last_attempt = min(attempts, unasked + self._last_asked(child)) - 1
-            watch = Watch(child, [Grandchild(place) for place in below], unasked, last_attempt)
+            lookouts = [
+                Lookout(each.place, each.is_audible, each.witness)
+                for each in below
+                if each.place.node not in children.by_node
+            ]
+            watch = Watch(child, lookouts, unasked, last_attempt, child.weight)
             self.watches[child.node] = watch
             self._plan_ask(watch, unasked)
-            if child.silent >= ABSENT and not child.is_unproven():
-                for grandchild in watch.grandchildren:
+            for grandchild in () if child.is_unproven() else lookouts:
+                if witness := grandchild.witness:
+                    grandchild.last_tick = witness.last_tick
+                    self._plan_witness_ask(watch, grandchild, witness, witness.slot)
+                elif child.silent >= ABSENT:
                     self._plan_grandchild_ask(watch, grandchild, copies)
 
-    def hear(self, watch: Watch, acks: int) -> None:
+    def hear(self, watch: Watch, sections: list[Section], acks: int) -> None:
+        fresh = [section for section in sections if section.round == self.round]
         watch.heard = True
+        watch.awaited -= sum([section.weight for section in fresh])
         self._voice.cancel(frames.ASK, watch.child.node)
+        for grandchild in watch.grandchildren:
+            grandchild.has_arrived = any(section.holds(grandchild.place) for section in fresh)
+        for grandchild in watch.grandchildren:
+            if watch.lacks(grandchild):
+                watch.is_short = True
+                self._ask_grandchild_next(watch, grandchild)
+            else:
+                self._voice.cancel(frames.ASK, grandchild.place.node)
         if acks:
             tick = self._voice.tick_in(self.round)
             self._plan_ack(watch.child, round((tick - watch.child.slot) / self.period) + 1, acks)
@@ -137,9 +172,18 @@ class Gathering:
         missing = expected = 0
         for watch in self.watches.values():
             expected += watch.child.weight
-            if watch.is_urgent() and watch.child.slot + watch.last_attempt * self.period > tick:
+            is_asking = watch.child.slot + watch.last_attempt * self.period > tick
+            if (is_asking and watch.is_urgent()) or any(
+                g.last_tick > tick and watch.lacks(g) for g in watch.grandchildren
+            ):
                 missing += watch.missing()
         return missing > 0 and attempt < round(LONGEST_HOLD * sqrt(missing / expected))
+
+    def is_complete(self) -> bool:
+        return all(
+            watch.heard and not any(g.witness and watch.lacks(g) for g in watch.grandchildren)
+            for watch in self.watches.values()
+        )
 
     def close(self) -> None:
         for watch in self.watches.values():
@@ -180,25 +224,48 @@ class Gathering:
             self._plan_ask(watch, attempt + 1)
         if is_urgent and nth == 2 - child.silent:
             for grandchild in watch.grandchildren:
-                passed = int(self._voice.tick_in(self.round) - grandchild.place.slot) // self.period
-                self._plan_grandchild_ask(watch, grandchild, passed + 1)
+                self._ask_grandchild_next(watch, grandchild)
         if nth not in ASKED_AT and not self._is_base:
             return None
         return self._say(child.node, child.frequency, child.slot, attempt, worth)
 
-    def _plan_grandchild_ask(self, watch: Watch, grandchild: Grandchild, attempt: int) -> None:
+    def _plan_witness_ask(
+        self, watch: Watch, grandchild: Lookout, witness: Witness, tick: int
+    ) -> None:
+        def ask() -> Send | None:
+            self._plan_witness_ask(watch, grandchild, witness, tick + witness.period)
+            if not watch.lacks(grandchild):
+                return None
+            if not self._voice.allowance.affords(self._voice.now_s, URGENT):
+                grandchild.last_tick = 0
+            grandchild.asks, grandchild.asked_tick = grandchild.asks + 1, tick
+            return self._say(witness.node, witness.frequency, tick, 0, URGENT, frames.WITNESS)
+
+        if tick <= witness.last_tick:
+            self._voice.schedule(frames.ASK, witness.of.node, self._attempt_s(tick, 0), ask)
+
+    def _ask_grandchild_next(self, watch: Watch, grandchild: Lookout) -> None:
+        passed = int(self._voice.tick_in(self.round) - grandchild.place.slot) // self.period
+        self._plan_grandchild_ask(watch, grandchild, passed + 1)
+
+    def _plan_grandchild_ask(self, watch: Watch, grandchild: Lookout, attempt: int) -> None:
+        """A grandchild of a base does not listen for it."""
+        if self._is_base or grandchild.witness:
+            return
         if attempt < self.attempts and grandchild.asks < FEW_ASKS:
+            if watch.heard and self._voice.allowance.affords(self._voice.now_s, URGENT):
+                grandchild.last_tick = grandchild.place.slot + attempt * self.period + 1
             at_s = self._attempt_s(grandchild.place.slot, attempt)
             ask = partial(self._ask_grandchild, watch, grandchild, attempt)
             self._voice.schedule(frames.ASK, grandchild.place.node, at_s, ask)
 
-    def _ask_grandchild(self, watch: Watch, grandchild: Grandchild, attempt: int) -> Send | None:
+    def _ask_grandchild(self, watch: Watch, grandchild: Lookout, attempt: int) -> Send | None:
         """A grandchild that did not overhear its parent's frame is still listening for asks."""
         place, is_absent = grandchild.place, watch.child.silent >= ABSENT
-        if watch.heard or grandchild.frame or (place.subtree < HEAVY and not is_absent):
+        if grandchild.frame or (place.subtree < HEAVY and not is_absent):
             return None
         # A parent that lives may be asking in this very tick, on the same frequency.
-        is_ours = is_absent or attempt + 1 - watch.copies not in ASKED_AT
+        is_ours = is_absent or watch.heard or attempt + 1 - watch.copies not in ASKED_AT
         grandchild.asks += is_ours
         self._plan_grandchild_ask(watch, grandchild, attempt + 1)
         worth = URGENT if place.subtree >= HEAVY else MINOR

@@ -132,5 +132,6 @@ class Route:
                     self.children.tell_move(child.node, child.frequency, child.door)
             for child in self.children:
                 child.silent, child.owed = 1, 1 if part.parent else BOTH_OPENINGS
-                for place in part.grandchildren[child.node]:
-                    self.children.tell_move(place.node, place.frequency, place.door)
+                for place, is_audible, _ in part.grandchildren[child.node]:
+                    if is_audible:
+                        self.children.tell_move(place.node, place.frequency, place.door)

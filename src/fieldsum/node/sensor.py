@@ -24,6 +24,7 @@ from fieldsum.node.route import Route
 from fieldsum.node.search import Fix, Search
 from fieldsum.node.voice import END_OF_PHASE, Errand, Voice
 from fieldsum.node.windows import Windows
+from fieldsum.node.witness import Testimony
 from fieldsum.protocol import frames
 from fieldsum.protocol.bits import MalformedFrameError
 from fieldsum.protocol.frames import Frame, unseal
@@ -51,6 +52,7 @@ class Sensor:
         self._windows = Windows(self._voice, self._clock, kit.parts)
         self._route = Route(self._voice, kit.parts)
         self._load = Load(kit.air)
+        self._testimony = Testimony(self._voice, kit.keys)
         self._search: Search | None = None
         self._round = self._attempt = 0
         self._gathering: Gathering | None = None
@@ -82,10 +84,11 @@ class Sensor:
         if search := self._search:
             fix = search.hear(started_s, frame)
             return self._rejoin(search, fix, started_s, now_s) if fix else search.wake(now_s)
-        heard = unseal(frame, self._keys, self._round)
+        network_s = self._clock.network(now_s)
+        heard = unseal(frame, self._keys, min(self._round, int(network_s // self._voice.round_s)))
         if heard is None or heard.sender == self._kit.node:
             return None
-        self._voice.now_s = self._clock.network(now_s)
+        self._voice.now_s = network_s
         try:
             if heard.kind == frames.SUMS:
                 self._hear_sums(heard, started_s)
@@ -120,7 +123,7 @@ class Sensor:
         self._load.receive(sections, self._round)
         self._route.children.note_heard(watch.child, frame, sections)
         is_unsure = bool(frame.flags & frames.UNSURE)
-        gathering.hear(watch, REASSURANCES * is_unsure)
+        gathering.hear(watch, sections, REASSURANCES * is_unsure)
         if is_unsure and self._route.is_shifted():
             watch.child.owed = 1
 
@@ -187,8 +190,14 @@ class Sensor:
             self._plan_attempt(self._attempt + 1, partial(self._send_copy, self._frame, worths[1:]))
         return self._voice.say(frame, self._route.part.place.frequency, worths[0])
 
-    def _hear_ask(self, ask: Frame, frame: Frame, started_s: float) -> None:
-        uplink = self._route.uplink
+    def _hear_ask(self, ask: Frame, reply_s: float) -> None:
+        uplink, frame, duty = self._route.uplink, self._frame, self._route.part.duty
+        if ask.flags & frames.WITNESS:
+            if duty:
+                self._testimony.answer(duty, ask, reply_s)
+            return
+        if frame is None or ask.round != self._round:
+            return
         if ask.sender != uplink.parent_node and not (
             uplink.grandparent and ask.sender == uplink.grandparent.node
         ):
@@ -198,8 +207,7 @@ class Sensor:
             self._end_confirmed(heard=True)
         else:
             resend = partial(self._voice.say, frame, self._route.part.place.frequency, VITAL)
-            at_s = self._clock.network(started_s) + self._voice.lead_s
-            self._voice.schedule(frames.SUMS, self._kit.node, at_s, resend)
+            self._voice.schedule(frames.SUMS, self._kit.node, reply_s, resend)
 
     def _overhear_above(self, frame: Frame) -> None:
         """The parent's frame, or the grandparent's, shows what became of ours."""
@@ -242,6 +250,10 @@ class Sensor:
 
     def _hear_sums(self, frame: Frame, started_s: float) -> None:
         uplink, gathering, sender = self._route.uplink, self._gathering, frame.sender
+        if duty := self._route.part.duty:
+            self._testimony.overhear(duty, frame)
+        if frame.round != self._round:
+            return
         if sender == uplink.parent_node:
             if frame.flags & frames.FIRST:
                 self._set_clock(frame, started_s, uplink.parent_slot)
@@ -269,8 +281,7 @@ class Sensor:
             self._voice.now_s += self._clock.set(started_s, sent_s)
             self._voice.fresh_until_s = sent_s + FRESH_S
         if frame.kind == frames.ASK:
-            if self._frame and frame.round == self._round:
-                self._hear_ask(frame, self._frame, started_s)
+            self._hear_ask(frame, self._clock.network(started_s) + self._voice.lead_s)
         elif self._gathering and frame.round < self._round:
             way_up = route.part, route.uplink.parent_node
             if frame.kind == frames.KNOCK:
@@ -330,6 +341,8 @@ class Sensor:
             )
         if keeper := self._timekeeper:
             listen.append(windows.for_overhearing(self._round, keeper.frequency, keeper.slot))
+        if (duty := route.part.duty) and self._clock.steady:
+            listen += windows.for_witnessing(duty, self._testimony)
         return Step(send, tuple(listen), self._clock.local(self._voice.next_errand_s()))
 
     def _set_flags(self) -> None:

@@ -19,6 +19,7 @@ PUNCTUAL_S: Final = 0.0005
 ACK: Final = 4
 END_OF_PHASE: Final = 5
 ANNOUNCEMENT: Final = 6
+TESTIMONY: Final = 7
 _SECOND_OPENING: Final = 8
 """Added to a purpose, for the same errand at a door's second opening."""
 
@@ -113,10 +114,11 @@ class Voice:
         return None
 
     def say(self, frame: Frame, frequency: int, worth: float) -> Send | None:
-        data = seal(frame, self._key)
-        if self.allowance.spend(self.now_s, self.air.on_air_s(len(data)), worth):
-            return Send(frequency, data)
-        return None
+        return self.send(Send(frequency, seal(frame, self._key)), worth)
+
+    def send(self, sealed: Send, worth: float) -> Send | None:
+        air_s = self.air.on_air_s(len(sealed.frame))
+        return sealed if self.allowance.spend(self.now_s, air_s, worth) else None
 
     def say_at(
         self,

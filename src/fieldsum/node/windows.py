@@ -7,12 +7,13 @@ from typing import Final
 
 from fieldsum.node.children import ABSENT
 from fieldsum.node.clock import GUARD_S, RESIDUAL_PPM, WIDEST_GUARD_S, Clock
-from fieldsum.node.gathering import HEAVY, Gathering
+from fieldsum.node.gathering import HEAVY, Gathering, Watch
 from fieldsum.node.uplink import BASE_PATIENCE, Uplink
 from fieldsum.node.voice import Voice
+from fieldsum.node.witness import Testimony
 from fieldsum.protocol import frames
 from fieldsum.protocol.hardware import PREAMBLE_S, Listen
-from fieldsum.protocol.plan import Part, Place
+from fieldsum.protocol.plan import WITNESS_ASKS, Part, Place, Witness
 
 UNSTEADY_ROUNDS: Final = 4
 """Windows for a child with no steady clock allow for up to so many rounds' drift."""
@@ -33,7 +34,8 @@ class Windows:
         is_early = voice.now_s < round_ * voice.round_s
         windows = self._doors(round_ - 1, self._door_ticks + reply_ticks) if is_early else []
         for watch in gathering.watches.values():
-            if watch.heard:
+            windows += self._testimonies(watch, round_)
+            if watch.heard and not watch.is_short:
                 continue
             child, attempts = watch.child, watch.last_attempt + 1
             at_s = voice.sums_time_s(round_, child.slot)
@@ -41,9 +43,11 @@ class Windows:
             if not (child.steady and self._clock.steady) and child.silent < UNSTEADY_ROUNDS:
                 drift_s = voice.air.drift * min(at_s, UNSTEADY_ROUNDS * voice.round_s)
                 guard_s = min(guard_s + drift_s, WIDEST_GUARD_S)
-            windows += self._attempts(child.frequency, at_s, guard_s, attempts, gathering)
+            if not watch.heard:
+                windows += self._attempts(child.frequency, at_s, guard_s, attempts, gathering)
             for grandchild in watch.grandchildren:
-                if grandchild.frame is None:
+                is_awaited = watch.lacks(grandchild) if watch.heard else grandchild.frame is None
+                if is_awaited and grandchild.is_audible:
                     place, at_s = grandchild.place, voice.sums_time_s(round_, grandchild.place.slot)
                     keen = place.subtree >= HEAVY or child.silent >= ABSENT
                     attempts = gathering.attempts if keen else watch.copies
@@ -73,6 +77,30 @@ class Windows:
     def for_overhearing(self, round_: int, frequency: int, slot: int) -> Listen:
         at_s = self._voice.sums_time_s(round_, slot)
         return self._window(frequency, at_s, self._clock.search_guard_s(at_s, round_), 1, 0.0)
+
+    def for_witnessing(self, duty: Witness, testimony: Testimony) -> list[Listen]:
+        """The relay's frame and then asks for it, and its next: there may be no step before that."""
+        voice, guard_s, relay = self._voice, self._narrow_s, duty.of
+        round_, period_s = int(voice.now_s // voice.round_s), 2 * duty.period * voice.half_tick_s
+        attempts = (duty.last_tick - relay.slot) // duty.period
+        now, then = (
+            self._window(relay.frequency, at_s, guard_s, attempts, period_s)
+            for at_s in (voice.sums_time_s(r, relay.slot) for r in (round_, round_ + 1))
+        )
+        if testimony.holds(round_):
+            at_s = voice.time_s(round_, 2 * duty.slot)
+            now = self._window(duty.frequency, at_s, guard_s, WITNESS_ASKS, period_s)
+        return [now, then]
+
+    def _testimonies(self, watch: Watch, round_: int) -> list[Listen]:
+        windows = []
+        for grandchild in watch.grandchildren:
+            if grandchild.witness and grandchild.asks:
+                at_s = self._voice.sums_time_s(round_, grandchild.asked_tick)
+                windows.append(
+                    self._window(grandchild.witness.frequency, at_s, self._narrow_s, 1, 0.0)
+                )
+        return windows
 
     def _doors(self, round_: int, ticks: list[int]) -> list[Listen]:
         voice, windows = self._voice, []

@@ -91,7 +91,7 @@ def _read_hearing(data: bytes) -> Hearing:
 
 def _to_table(layout: Layout) -> Ints:
     chances = np.round([layout.up * 1000, layout.down * 1000]).astype(np.int64)
-    timing = layout.slot, layout.door, layout.branch
+    timing = layout.slot, layout.door, layout.branch, layout.witness, layout.witness_slot
     return np.vstack(
         [
             layout.shape.sensors,
@@ -105,7 +105,8 @@ def _to_table(layout: Layout) -> Ints:
 
 
 def _from_table(tree: Tree, flat: Ints, channels: int) -> Layout:
-    table = flat.reshape(7 + 2 * channels, len(flat) // (7 + 2 * channels))
-    sensors, above, up, down, slot, door, branch = table[:7]
-    shape, (every, zone) = Shape(sensors, above), np.split(table[7:], 2)
-    return Layout(tree, shape, up / 1000, down / 1000, slot, door, branch, every, zone)
+    table = flat.reshape(9 + 2 * channels, len(flat) // (9 + 2 * channels))
+    sensors, above, up, down, slot, door, branch, witness, asked = table[:9]
+    shape, (every, zone) = Shape(sensors, above), np.split(table[9:], 2)
+    up, down = up / 1000, down / 1000
+    return Layout(tree, shape, up, down, slot, door, branch, witness, asked, every, zone)

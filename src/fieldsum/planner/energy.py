@@ -17,7 +17,7 @@ BYTES_A_SUM = 1.3
 BYTES_A_TALLY = 2.0
 ROLL_BYTES_A_SENSOR = 0.05
 """Gaps in the roll call, from sensors that were not heard."""
-IDLE_LISTEN_S, CHILD_LISTEN_S, GRANDCHILD_LISTEN_S = 0.155, 0.022, 0.014
+IDLE_LISTEN_S, CHILD_LISTEN_S, GRANDCHILD_LISTEN_S, WITNESS_LISTEN_S = 0.155, 0.022, 0.014, 0.07
 """Windows for asks, doors and clock drift in a round, in which nothing comes."""
 MOST_ATTEMPTS = 10.0
 """On one link in a round, however poor it is."""
@@ -61,6 +61,9 @@ class Tariff:
     def grandchild_mc(self, size: N) -> N:
         """What a grandparent pays to overhear one sensor."""
         return self.hear_mc(size) + self.radio.rx_ma * GRANDCHILD_LISTEN_S
+
+    def witness_mc(self, size: N) -> N:
+        return self.hear_mc(size) + self.radio.rx_ma * WITNESS_LISTEN_S
 
     def relaying_mc(self, size: N, sends: N) -> N:
         """For bytes that a sensor sends, and hears from a grandchild, a child and its parent."""

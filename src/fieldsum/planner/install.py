@@ -1,6 +1,6 @@
 """The first plan, made from the site and the standing queries before any node is installed.
 
-survey -> links -> areas -> trees -> slots and doors -> zones and recipes
+survey -> links -> areas -> trees -> slots and doors -> zones and recipes -> witnesses
 """
 
 import os
@@ -16,7 +16,7 @@ import numpy as np
 
 from fieldsum.planner import energy, spending
 from fieldsum.planner.arrays import Floats, Ints
-from fieldsum.planner.layout import NO_PROBE, Hearing, Layout
+from fieldsum.planner.layout import NO_PROBE, NO_WITNESS, Hearing, Layout
 from fieldsum.planner.plan import Plan
 from fieldsum.planner.schedule import Scheduler
 from fieldsum.planner.shape import Shape
@@ -29,6 +29,7 @@ from fieldsum.planner.trees.links import Links, estimate_links
 from fieldsum.planner.trees.routing import route
 from fieldsum.planner.trees.terrain import Terrain
 from fieldsum.planner.trees.territory import assign_areas, choose_hosts
+from fieldsum.planner.witnesses import appoint_witnesses
 from fieldsum.protocol.plan import Air, Tree
 from fieldsum.protocol.recipe import Recipe
 from fieldsum.query.model import Query
@@ -139,8 +140,10 @@ class _Installer:
                 branch[seats], zone[:, seats] = len(self.recipes), zones
                 self.recipes.append(Recipe(len(self.recipes), mixes, tallies, frames))
         slot, door = self.scheduler.slots(tree, shape), self.scheduler.doors(tree, shape)
-        layout = Layout(tree, shape, up, down, slot, door, branch, np.ones_like(zone), zone)
+        nobody, every = np.full(len(shape), NO_WITNESS), np.ones_like(zone)
+        layout = Layout(tree, shape, up, down, slot, door, branch, nobody, nobody, every, zone)
         size = energy.BAD_DAY * spending.frame_bytes(self.site, layout, self.recipes)
+        layout = appoint_witnesses(layout, self.links, spending.round_mc(self.site, layout, size))
         every = self.sparing.samples_every(
             shape.sensors, spending.round_mc(self.site, layout, size)
         )

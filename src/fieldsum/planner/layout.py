@@ -11,7 +11,7 @@ from fieldsum.planner.shape import Shape
 from fieldsum.protocol.plan import Tree
 from fieldsum.protocol.recipe import Recipe, Zone
 
-NO_PROBE = -1
+NO_PROBE = NO_WITNESS = -1
 
 
 @dataclass(frozen=True, eq=False)
@@ -26,6 +26,9 @@ class Layout:
     slot: Ints
     door: Ints
     branch: Ints
+    witness: Ints
+    """The row that overhears it for its grandparent, or `NO_WITNESS`."""
+    witness_slot: Ints
     samples_every: Ints
     """By channel, then row."""
     zone: Ints

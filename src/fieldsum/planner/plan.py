@@ -11,7 +11,7 @@ from fieldsum.planner.arrays import Ints
 from fieldsum.planner.layout import NO_PROBE, Branch, Hearing, Layout
 from fieldsum.planner.seating import Seating
 from fieldsum.protocol.keys import node_key
-from fieldsum.protocol.plan import Air, BaseKit, SensorKit, Tree
+from fieldsum.protocol.plan import Air, BaseKit, BasePart, Part, SensorKit, Tree
 from fieldsum.protocol.recipe import Recipe, Zone
 
 
@@ -64,13 +64,13 @@ class Plan:
         known = {node, *self.hearing.of(node)}
         for part in parts:
             known.add(part.parent.node if part.parent else part.tree.base)
-            known.update(child.node for child in part.children)
+            known.update(_below(part))
         return SensorKit(node, self.air, parts, self._keys(known, secret))
 
     def base_kit(self, node: int, secret: bytes) -> BaseKit:
         trees = (tree for tree in self._trees_holding[node] if tree.base == node)
         parts = tuple(self._seating(tree).base_part() for tree in trees)
-        known = {node, *self.hearing.of(node), *(c.node for part in parts for c in part.children)}
+        known = {node, *self.hearing.of(node), *(each for part in parts for each in _below(part))}
         return BaseKit(node, self.air, parts, self._keys(known, secret))
 
     @cached_property
@@ -104,6 +104,12 @@ class Plan:
             if (secret, node) not in keys:
                 keys[secret, node] = node_key(secret, node)
         return {node: keys[secret, node] for node in sorted(nodes)}
+
+
+def _below(part: Part | BasePart) -> Iterator[int]:
+    for child, grandchildren in part.grandchildren.items():
+        yield child
+        yield from (grandchild.place.node for grandchild in grandchildren)
 
 
 class _Branches(Mapping[int, Branch]):

@@ -7,10 +7,10 @@ from functools import cached_property
 import numpy as np
 
 from fieldsum.planner.arrays import Ints
-from fieldsum.planner.layout import Branch, Hearing, Layout
+from fieldsum.planner.layout import NO_WITNESS, Branch, Hearing, Layout
 from fieldsum.planner.shape import BASE
 from fieldsum.planner.timing import first_door
-from fieldsum.protocol.plan import Air, BasePart, Part, Place
+from fieldsum.protocol.plan import Air, BasePart, Grandchild, Part, Place, Witness
 
 MAX_NEIGHBOURS = 12
 """The stand-in parents that a sensor is installed with."""
@@ -38,6 +38,12 @@ class Seating:
             for row in np.column_stack([*columns, layout.slot, layout.door, shape.size]).tolist()
         ]
         self._row_of = {place.node: row for row, place in enumerate(self._places)}
+        self._witnesses = {}
+        for row in np.flatnonzero(layout.witness != NO_WITNESS).tolist():
+            by, slot = self._places[layout.witness[row]], int(layout.witness_slot[row])
+            period = layout.tree.period
+            self._witnesses[row] = Witness(by.node, by.frequency, slot, period, self._places[row])
+        self._duties = {witness.node: witness for witness in self._witnesses.values()}
 
     @cached_property
     def _completes(self) -> dict[int, set[tuple[int, int, int]]]:
@@ -81,14 +87,8 @@ class Seating:
             parent=None if above == BASE else self._places[above],
             grandparent=grandparent if grandparent and grandparent.node in heard else None,
             children=tuple(self._places[child] for child in shape.children(row)),
-            grandchildren={
-                self._places[child].node: tuple(
-                    self._places[below]
-                    for below in shape.children(child)
-                    if self._places[below].node in heard
-                )
-                for child in shape.children(row)
-            },
+            grandchildren=self._grandchildren(row, heard),
+            duty=self._duties.get(node),
             neighbours=tuple(self._places[other] for other in near[:MAX_NEIGHBOURS]),
             landmarks=tuple(sorted(audible, key=lambda other: other.frequency != busiest)),
             hears_base=above == BASE or tree.base in good,
@@ -103,9 +103,20 @@ class Seating:
         return BasePart(
             tree=tree,
             children=tuple(self._places[row] for row in roots),
+            grandchildren=self._grandchildren(BASE, self._hearing.of(tree.base)),
             door=first_door(self._air),
             areas={number: self._branches[number].area for number in self._layout.branch_rows},
         )
+
+    def _grandchildren(self, row: int, heard: list[int]) -> dict[int, tuple[Grandchild, ...]]:
+        shape, places, found = self._layout.shape, self._places, {}
+        for child in shape.children(row):
+            every = (
+                Grandchild(places[below], places[below].node in heard, self._witnesses.get(below))
+                for below in shape.children(child)
+            )
+            found[places[child].node] = tuple(g for g in every if g.is_audible or g.witness)
+        return found
 
 
 def _easiest_frequency(own: Place, audible: list[Place]) -> int:

@@ -6,7 +6,7 @@ import numpy as np
 
 from fieldsum.planner import energy
 from fieldsum.planner.arrays import Floats, Ints
-from fieldsum.planner.layout import NO_PROBE, Layout
+from fieldsum.planner.layout import NO_PROBE, NO_WITNESS, Layout
 from fieldsum.planner.shape import BASE
 from fieldsum.planner.sums.recipes import seat_flags
 from fieldsum.protocol.recipe import DETAIL_SENSORS, MAX_PIECES, Recipe
@@ -57,7 +57,9 @@ def round_mc(site: Site, layout: Layout, size: Floats) -> Floats:
     probe_mc = np.array([c.sample_mc for c in site.channels]) @ (
         (layout.zone != NO_PROBE) / layout.samples_every
     )
-    spent: Floats = energy.Tariff.of(site).radio_mc(parent, *columns)[:-1] + probe_mc
+    tariff, witnessed = energy.Tariff.of(site), layout.witness != NO_WITNESS
+    spent: Floats = tariff.radio_mc(parent, *columns)[:-1] + probe_mc
+    spent[layout.witness[witnessed]] += tariff.witness_mc(size[witnessed])
     return spent
 
 

@@ -28,6 +28,8 @@ LOST: Final = 2
 """Knock only: this is a call. It has no body, and its time is zero."""
 UNSURE: Final = 4
 """Sums only: I have not overheard you lately; tell me if you hear me."""
+WITNESS: Final = 4
+"""Ask only: send me the sums that you overheard, not your own."""
 ADRIFT: Final = 8
 """My path to a base seems broken."""
 SPENT: Final = 16

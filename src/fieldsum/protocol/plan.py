@@ -27,6 +27,9 @@ CALLING_FREQUENCY: Final = 0
 """Where sensors that have lost the time call for it."""
 MAX_CHILDREN = 3
 """A plan gives a sensor two children where it can, which leaves room to adopt one."""
+WITNESS_ASKS: Final = 4
+"""The ticks in which a witness can be asked. It pays for a window in each. See
+journal/witnesses.md."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -98,6 +101,27 @@ class Place(NamedTuple):
     """How many sensors send through it, itself included."""
 
 
+class Witness(NamedTuple):
+    """A sensor that overhears a heavy relay for its grandparent, which is too far away to."""
+
+    node: int
+    frequency: int
+    slot: int
+    """The first tick in which it can be asked."""
+    period: int
+    of: Place
+
+    @property
+    def last_tick(self) -> int:
+        return self.slot + (WITNESS_ASKS - 1) * self.period
+
+
+class Grandchild(NamedTuple):
+    place: Place
+    is_audible: bool
+    witness: Witness | None
+
+
 @dataclass(frozen=True, slots=True)
 class Part:
     """What one sensor knows of one tree."""
@@ -109,8 +133,10 @@ class Part:
     grandparent: Place | None
     """If it is a sensor that can be overheard from here."""
     children: tuple[Place, ...]
-    grandchildren: Mapping[int, tuple[Place, ...]]
-    """For each child, those of its own children that can be overheard from here."""
+    grandchildren: Mapping[int, tuple[Grandchild, ...]]
+    """For each child, those of its own children that can be overheard, from here or by a witness."""
+    duty: Witness | None
+    """If it is a witness itself."""
     neighbours: tuple[Place, ...]
     """Sensors of this tree that could stand in as its parent, best first."""
     landmarks: tuple[Place, ...]
@@ -141,6 +167,7 @@ class SensorKit:
 class BasePart:
     tree: Tree
     children: tuple[Place, ...]
+    grandchildren: Mapping[int, tuple[Grandchild, ...]]
     door: int
     areas: Mapping[int, int]
     """The area of each branch."""

@@ -5,6 +5,7 @@ branches together, or anything else: each frame goes to the engine as its own se
 """
 
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 from itertools import groupby
 
@@ -21,7 +22,7 @@ from fieldsum.protocol.keys import Keyring
 from fieldsum.protocol.notices import Move, read_knock
 from fieldsum.protocol.plan import BASE_DUTY, TURNAROUND_S, BaseKit, BasePart
 from fieldsum.protocol.recipe import Recipe
-from fieldsum.protocol.sums import decode_sections, encode_sections
+from fieldsum.protocol.sums import Section, decode_sections, encode_sections
 
 ACKS = 4
 """A child that hears none carries its sums again, which costs it far more than an ack costs us."""
@@ -63,14 +64,14 @@ class Station:
 
     def hear(self, now_s: float, started_s: float, frame: bytes) -> Step | None:
         self._seems_deaf = False
-        if frame[2:3] != bytes([self._kit.node & 255]):
-            return None
         heard = unseal(frame, self._keys, int(started_s // self._kit.air.round_s))
         if heard is None:
             return None
         self._voice.now_s = now_s
         try:
-            if heard.kind == frames.SUMS:
+            if heard.to != self._kit.node & 255:
+                self._overhear(heard)
+            elif heard.kind == frames.SUMS:
                 self._hear_sums(heard)
             elif heard.is_call():
                 self._voice.announce(0, now_s + TURNAROUND_S, MINOR)
@@ -84,6 +85,23 @@ class Station:
         """Sums are welcome from any neighbour, even one that is still on an earlier tree."""
         if (frame.round, frame.sender) in self._heard:
             return
+        sections = self._pass_on(frame)
+        gathering = self._gathering
+        if gathering and gathering.round == frame.round and frame.sender in gathering.watches:
+            watch = gathering.watches[frame.sender]
+            self._children.note_heard(watch.child, frame, sections)
+            gathering.hear(watch, sections, ACKS)
+            if gathering.is_complete():
+                self._close_round(gathering)
+
+    def _overhear(self, frame: Frame) -> None:
+        gathering = self._gathering
+        if gathering and frame.kind == frames.SUMS and frame.round == gathering.round:
+            gathering.overhear(frame)
+            if gathering.is_complete():
+                self._close_round(gathering)
+
+    def _pass_on(self, frame: Frame) -> list[Section]:
         sections = decode_sections(frame.body, frame.round)
         known = [section for section in sections if section.branch in self._areas]
         known.sort(key=lambda section: self._areas[section.branch])
@@ -91,13 +109,7 @@ class Station:
             payload = encode_sections(list(share), frame.round)
             self._deliver(Delivery(area, self._kit.node, frame.round, frame.sender, payload))
         self._heard.add((frame.round, frame.sender))
-        gathering = self._gathering
-        if gathering and gathering.round == frame.round and frame.sender in gathering.watches:
-            watch = gathering.watches[frame.sender]
-            self._children.note_heard(watch.child, frame, sections)
-            gathering.hear(watch, ACKS)
-            if all(watch.heard for watch in gathering.watches.values()):
-                self._close_round(gathering)
+        return sections
 
     def _hear_knock(self, frame: Frame, started_s: float) -> None:
         error_s = abs(started_s - self._voice.time_s(frame.round, frame.half_tick))
@@ -114,7 +126,8 @@ class Station:
     def _open_round(self, round_: int) -> None:
         tree = self._part.tree
         self._heard = {heard for heard in self._heard if heard[0] >= round_ - 1}
-        gathering = Gathering(self._voice, self._children, {}, round_, tree.base_attempts, copies=1)
+        below = self._part.grandchildren
+        gathering = Gathering(self._voice, self._children, below, round_, tree.base_attempts, 1)
         self._gathering = gathering
         self._end_phase_at(round_, tree.closing, partial(self._close_round, gathering))
 
@@ -122,6 +135,11 @@ class Station:
         """A base that hears nothing keeps quiet, so that the engine finds its area a refuge."""
         gathering.close()
         self._gathering = None
+        for watch in gathering.watches.values():
+            for grandchild in watch.grandchildren:
+                if grandchild.frame and not grandchild.has_arrived:
+                    with suppress(MalformedFrameError):
+                        self._pass_on(grandchild.frame)
         base, guest = self._kit.node, self._part.tree.guest
         if not self._seems_deaf:
             for area in (base,) if guest is None else (base, guest):

@@ -5,14 +5,15 @@ It names the nodes whose keys the base needs, and leaves the keys out.
 
 import json
 from dataclasses import astuple
+from typing import Any
 
 from fieldsum.protocol.keys import node_key
-from fieldsum.protocol.plan import Air, BaseKit, BasePart, Place, Tree
+from fieldsum.protocol.plan import Air, BaseKit, BasePart, Grandchild, Place, Tree, Witness
 
 
 def encode_kit(kit: BaseKit) -> bytes:
     parts = [
-        (astuple(part.tree), part.children, part.door, list(part.areas.items()))
+        (astuple(part.tree), part.children, part.grandchildren, part.door, list(part.areas.items()))
         for part in kit.parts
     ]
     return json.dumps([kit.node, astuple(kit.air), parts, list(kit.keys)]).encode()
@@ -24,9 +25,15 @@ def decode_kit(data: bytes, secret: bytes) -> BaseKit:
         BasePart(
             Tree(*tree),
             tuple(map(Place._make, children)),
+            {int(child): tuple(map(_grandchild, each)) for child, each in below.items()},
             door,
             dict(areas),
         )
-        for tree, children, door, areas in rows
+        for tree, children, below, door, areas in rows
     )
     return BaseKit(base, Air(*air), parts, {node: node_key(secret, node) for node in known})
+
+
+def _grandchild(row: list[Any]) -> Grandchild:
+    place, is_audible, witness = Place(*row[0]), row[1], row[2]
+    return Grandchild(place, is_audible, witness and Witness._make([*witness[:-1], place]))
