@@ -28,8 +28,8 @@ USEFUL: Final = 0.76
 SPARE_COPY: Final = 0.6
 """A second copy of sums, sent unasked."""
 MINOR: Final = 0.5
-"""An ask for a light child that was heard last round."""
-NEARLY_SPENT: Final = 0.84
+"""What a frame is worth: the share of the spare frames beyond which it is not sent."""
+NEARLY_SPENT: Final = 0.6
 """Past this share a parent has few asks left, and tells its children to send twice."""
 
 SLACK: Final = 1

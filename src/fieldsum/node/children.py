@@ -57,6 +57,8 @@ class Child:
     versions: list[tuple[int, int]] = field(default_factory=list)
     """Each branch in its last frame, its own first, and the recipe that it shows for it."""
     told_round: int = -RETELL_ROUNDS
+    newcomers: list[Place] = field(default_factory=list)
+    """Heavy relays that repairs have put below it, and that can be overheard from here."""
 
     def is_unproven(self) -> bool:
         """Silent, and never yet heard here: it may not even know that it is our child."""

@@ -53,6 +53,8 @@ class Lookout:
     place: Place
     is_audible: bool
     witness: Witness | None
+    is_planned: bool
+    """If so, it is wanted only while it sends to this child."""
     frame: Frame | None = None
     weight: int = 0
     asks: int = 0
@@ -94,6 +96,12 @@ class Watch:
         return is_there and not self.heard and self.missing() >= HEAVY
 
 
+def _lookouts(child: Child, planned: tuple[Grandchild, ...], children: Children) -> list[Lookout]:
+    lookouts = [Lookout(each.place, each.is_audible, each.witness, True) for each in planned]
+    lookouts += [Lookout(place, True, None, False) for place in child.newcomers]
+    return [each for each in lookouts if each.place.node not in children.by_node]
+
+
 class Gathering:
     """Plans this round's asks as errands of the `Voice`, and cancels them as frames come."""
 
@@ -114,20 +122,16 @@ class Gathering:
         self._excuses = 1 if is_wanted else EXCUSED_ROUNDS
         self.watches: dict[int, Watch] = {}
         for child in children.by_node.values():
-            below = grandchildren.get(child.node, ()) if child.silent < GONE else ()
+            planned = grandchildren.get(child.node, ())
+            lookouts = _lookouts(child, planned, children) if child.silent < GONE else []
             unasked = max(copies, 1 + sends_twice(is_wanted, child.weight))
             last_attempt = min(attempts, unasked + self._last_asked(child)) - 1
-            lookouts = [
-                Lookout(each.place, each.is_audible, each.witness)
-                for each in below
-                if each.place.node not in children.by_node
-            ]
             watch = Watch(child, lookouts, unasked, last_attempt, child.weight)
             self.watches[child.node] = watch
             self._plan_ask(watch, unasked)
             for grandchild in () if child.is_unproven() else lookouts:
                 if witness := grandchild.witness:
-                    grandchild.last_tick = witness.last_tick
+                    grandchild.last_tick = witness.ticks[-1]
                     self._plan_witness_ask(watch, grandchild, witness, witness.slot)
                 elif child.silent >= ABSENT:
                     self._plan_grandchild_ask(watch, grandchild, copies)
@@ -159,7 +163,9 @@ class Gathering:
                 watch.last_attempt, watch.grandchildren = 0, []
                 self._voice.cancel(frames.ASK, child.node)
             for grandchild in watch.grandchildren:
-                if grandchild.place.node == frame.sender and frame.to == child.node & 255:
+                if grandchild.place.node == frame.sender and (
+                    frame.to == child.node & 255 or not grandchild.is_planned
+                ):
                     sections = decode_rolls(frame.body, frame.round)
                     grandchild.frame, grandchild.weight = frame, sum([s.weight for s in sections])
 
@@ -178,12 +184,6 @@ class Gathering:
             ):
                 missing += watch.missing()
         return missing > 0 and attempt < round(LONGEST_HOLD * sqrt(missing / expected))
-
-    def is_complete(self) -> bool:
-        return all(
-            watch.heard and not any(g.witness and watch.lacks(g) for g in watch.grandchildren)
-            for watch in self.watches.values()
-        )
 
     def close(self) -> None:
         for watch in self.watches.values():
@@ -241,7 +241,7 @@ class Gathering:
             grandchild.asks, grandchild.asked_tick = grandchild.asks + 1, tick
             return self._say(witness.node, witness.frequency, tick, 0, URGENT, frames.WITNESS)
 
-        if tick <= witness.last_tick:
+        if tick in witness.ticks:
             self._voice.schedule(frames.ASK, witness.of.node, self._attempt_s(tick, 0), ask)
 
     def _ask_grandchild_next(self, watch: Watch, grandchild: Lookout) -> None:
@@ -249,10 +249,7 @@ class Gathering:
         self._plan_grandchild_ask(watch, grandchild, passed + 1)
 
     def _plan_grandchild_ask(self, watch: Watch, grandchild: Lookout, attempt: int) -> None:
-        """A grandchild of a base does not listen for it."""
-        if self._is_base or grandchild.witness:
-            return
-        if attempt < self.attempts and grandchild.asks < FEW_ASKS:
+        if not grandchild.witness and attempt < self.attempts and grandchild.asks < FEW_ASKS:
             if watch.heard and self._voice.allowance.affords(self._voice.now_s, URGENT):
                 grandchild.last_tick = grandchild.place.slot + attempt * self.period + 1
             at_s = self._attempt_s(grandchild.place.slot, attempt)

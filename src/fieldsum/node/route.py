@@ -10,8 +10,9 @@ from fieldsum.protocol import frames
 from fieldsum.protocol.frames import Frame
 from fieldsum.protocol.hardware import Send
 from fieldsum.protocol.notices import Knock, Move, Slots, read_knock, read_notice
-from fieldsum.protocol.plan import MAX_CHILDREN, Part
+from fieldsum.protocol.plan import MAX_CHILDREN, WORTH_OVERHEARING, Part
 from fieldsum.protocol.recipe import Recipe
+from fieldsum.protocol.sums import Section
 
 
 class Route:
@@ -46,6 +47,23 @@ class Route:
             errand = partial(self._knock, host.node, host.frequency, knock)
             self._voice.at_door(frames.KNOCK, host.node, host.door, errand)
             self.reply_ticks.append(host.door + 1)
+
+    def note_newcomers(self, child: Child, sections: list[Section]) -> None:
+        """A repair breaks the plan's triangles. The child's roll shows who could make new ones.
+
+        A frame that has lost most of its load shows nothing.
+        """
+        if child.weight < WORTH_OVERHEARING or 2 * sum([s.weight for s in sections]) < child.weight:
+            return
+        planned = [each.place for each in self.part.grandchildren.get(child.node, ())]
+        covered = [place for place in planned if any(s.holds(place) for s in sections)]
+        child.newcomers = []
+        for place in self._relays:
+            if place.node == child.node or not any(s.holds(place) for s in sections):
+                continue
+            if not any(place.is_under(top) for top in covered):
+                covered.append(place)
+                child.newcomers.append(place)
 
     def hear_knock(self, frame: Frame) -> None:
         knock = read_knock(frame, self._voice.air)
@@ -87,6 +105,8 @@ class Route:
 
     def _take(self, part: Part) -> None:
         self.part, self.uplink = part, Uplink(part)
+        heavy = (place for place in part.landmarks if place.subtree >= WORTH_OVERHEARING)
+        self._relays = sorted(heavy, key=lambda place: -place.subtree)
         children = [Child.planned_at(place) for place in part.children]
         self.children = Children(self._voice, children, part.tree.period, part.place.slot)
 

@@ -31,16 +31,13 @@ from fieldsum.protocol.frames import Frame, unseal
 from fieldsum.protocol.hardware import Board, Send, Step
 from fieldsum.protocol.keys import Keyring
 from fieldsum.protocol.notices import Move
-from fieldsum.protocol.plan import ASK_BYTES, SENSOR_DUTY, Place, SensorKit
+from fieldsum.protocol.plan import ASK_BYTES, SENSOR_DUTY, WORTH_OVERHEARING, Place, SensorKit
 from fieldsum.protocol.sums import decode_rolls, decode_sections
 
 SPARED_ATTEMPTS: Final = 3
 """However late a child is, a sensor keeps this many attempts for its own frame."""
 REASSURANCES: Final = 2
 """Acks for a child that is unsure."""
-HEAVY_REPAIR: Final = 8
-"""No one overhears a repaired link, so one that carries so many sends twice. See
-journal/asking-again.md."""
 
 
 class Sensor:
@@ -122,6 +119,7 @@ class Sensor:
         sections = decode_sections(frame.body, self._round)
         self._load.receive(sections, self._round)
         self._route.children.note_heard(watch.child, frame, sections)
+        self._route.note_newcomers(watch.child, [s for s in sections if s.round == self._round])
         is_unsure = bool(frame.flags & frames.UNSURE)
         gathering.hear(watch, sections, REASSURANCES * is_unsure)
         if is_unsure and self._route.is_shifted():
@@ -166,10 +164,9 @@ class Sensor:
         part, uplink = self._route.part, self._route.uplink
         if not uplink.parent and part.place.subtree >= TRUNK:
             return [ROUTINE]  # A base asks with mains power, so these short batteries are spared.
-        is_bare = uplink.parent != part.parent and part.place.subtree >= HEAVY_REPAIR
         is_wanted = sends_twice(self._is_wanted(), part.place.subtree)
         is_unasked = uplink.is_parent_spent() and part.place.subtree >= HEAVY
-        if uplink.parent and part.tree.copies == 1 and (is_bare or is_wanted or is_unasked):
+        if uplink.parent and part.tree.copies == 1 and (is_wanted or is_unasked):
             return [ROUTINE, SPARE_COPY]
         return [ROUTINE] * part.tree.copies
 
@@ -198,16 +195,14 @@ class Sensor:
             return
         if frame is None or ask.round != self._round:
             return
-        if ask.sender != uplink.parent_node and not (
-            uplink.grandparent and ask.sender == uplink.grandparent.node
-        ):
-            return
-        if ask.flags & frames.HEARD:
-            self._load.arrived()
-            self._end_confirmed(heard=True)
-        else:
+        if not ask.flags & frames.HEARD:
             resend = partial(self._voice.say, frame, self._route.part.place.frequency, VITAL)
             self._voice.schedule(frames.SUMS, self._kit.node, reply_s, resend)
+        elif ask.sender == uplink.parent_node or (
+            uplink.grandparent and ask.sender == uplink.grandparent.node
+        ):
+            self._load.arrived()
+            self._end_confirmed(heard=True)
 
     def _overhear_above(self, frame: Frame) -> None:
         """The parent's frame, or the grandparent's, shows what became of ours."""
@@ -221,7 +216,8 @@ class Sensor:
         elif not (uplink.parent and any(section.holds(uplink.parent) for section in sections)):
             return
         heard = any(section.holds(own) for section in sections)
-        if arrived or frame.sender != uplink.parent_node or not uplink.grandparent:
+        is_overheard = uplink.grandparent or own.subtree >= WORTH_OVERHEARING
+        if arrived or frame.sender != uplink.parent_node or not is_overheard:
             self._end_confirmed(heard)
         else:  # The grandparent may have overheard us, which would spare sending it all again.
             self._end_phase_with(partial(self._end_confirmed, heard=False))

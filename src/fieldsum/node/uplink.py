@@ -111,11 +111,11 @@ class Uplink:
         self._hunts += 1
         hunts, parent = self._hunts, self.parent
         places = [place for place in self._places() if place.slot - LEAST_GAP >= earliest_slot]
-        places.sort(
-            key=lambda place: (_is_under(place, parent), place.slot - LEAST_GAP < self.slot)
-        )
+        # Those that the plan routes through its parent likely share its trouble.
+        troubled = [place for place in places if parent and place.is_under(parent)]
+        places.sort(key=lambda place: (place in troubled, place.slot - LEAST_GAP < self.slot))
         doors: list[Place | None] = [None, *places] if self._part.hears_base else [*places]
-        hopeless = all(place and _is_under(place, parent) for place in doors)
+        hopeless = all(place in troubled for place in doors)
         self._is_marooned = parent is not None and (hopeless or hunts > MAROONED_AFTER)
         every = TIRED_EVERY if hunts < WEARY_HUNTS else WEARY_EVERY
         if not doors or (hunts > EAGER_HUNTS and hunts % every):
@@ -140,10 +140,3 @@ class Uplink:
     def _places(self) -> list[Place]:
         part = self._part
         return list(dict.fromkeys(filter(None, (part.grandparent, *part.neighbours, part.parent))))
-
-
-def _is_under(place: Place, top: Place | None) -> bool:
-    """Whether the plan routes `place` through `top`, so that it likely shares its trouble."""
-    return (
-        top is not None and place.branch == top.branch and 0 <= place.seat - top.seat < top.subtree
-    )

@@ -18,7 +18,8 @@ from fieldsum.protocol.plan import WITNESS_ASKS, Part, Place, Witness
 UNSTEADY_ROUNDS: Final = 4
 """Windows for a child with no steady clock allow for up to so many rounds' drift."""
 HOPELESS_ASKS: Final = 2
-"""A sensor that has lost its way to a base listens for only so many asks a round."""
+YIELD_S: Final = 0.0001
+"""A witness's windows open this much later, so that its own work holds the receiver in a clash."""
 
 
 class Windows:
@@ -80,9 +81,9 @@ class Windows:
 
     def for_witnessing(self, duty: Witness, testimony: Testimony) -> list[Listen]:
         """The relay's frame and then asks for it, and its next: there may be no step before that."""
-        voice, guard_s, relay = self._voice, self._narrow_s, duty.of
+        voice, guard_s, relay = self._voice, self._narrow_s - YIELD_S, duty.of
         round_, period_s = int(voice.now_s // voice.round_s), 2 * duty.period * voice.half_tick_s
-        attempts = (duty.last_tick - relay.slot) // duty.period
+        attempts = (duty.ticks[-1] - relay.slot) // duty.period
         now, then = (
             self._window(relay.frequency, at_s, guard_s, attempts, period_s)
             for at_s in (voice.sums_time_s(r, relay.slot) for r in (round_, round_ + 1))

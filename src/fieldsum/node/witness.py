@@ -6,7 +6,7 @@ This runs beside the sensor's own round, which may end before the relay's begins
 from collections.abc import Mapping
 from functools import partial
 
-from fieldsum.node.allowance import USEFUL
+from fieldsum.node.allowance import URGENT
 from fieldsum.node.voice import TESTIMONY, Voice
 from fieldsum.protocol import frames
 from fieldsum.protocol.frames import Frame
@@ -30,5 +30,5 @@ class Testimony:
     def answer(self, duty: Witness, ask: Frame, at_s: float) -> None:
         if self._frame and self.holds(ask.round):
             repeat = Send(duty.frequency, frames.seal(self._frame, self._keys[duty.of.node]))
-            errand = partial(self._voice.send, repeat, USEFUL)
+            errand = partial(self._voice.send, repeat, URGENT)
             self._voice.schedule(TESTIMONY, duty.of.node, at_s, errand)

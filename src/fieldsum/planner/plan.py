@@ -11,7 +11,7 @@ from fieldsum.planner.arrays import Ints
 from fieldsum.planner.layout import NO_PROBE, Branch, Hearing, Layout
 from fieldsum.planner.seating import Seating
 from fieldsum.protocol.keys import node_key
-from fieldsum.protocol.plan import Air, BaseKit, BasePart, Part, SensorKit, Tree
+from fieldsum.protocol.plan import Air, BaseKit, SensorKit, Tree
 from fieldsum.protocol.recipe import Recipe, Zone
 
 
@@ -64,13 +64,15 @@ class Plan:
         known = {node, *self.hearing.of(node)}
         for part in parts:
             known.add(part.parent.node if part.parent else part.tree.base)
-            known.update(_below(part))
+            known.update(child.node for child in part.children)
+            known.update(g.place.node for each in part.grandchildren.values() for g in each)
         return SensorKit(node, self.air, parts, self._keys(known, secret))
 
     def base_kit(self, node: int, secret: bytes) -> BaseKit:
         trees = (tree for tree in self._trees_holding[node] if tree.base == node)
         parts = tuple(self._seating(tree).base_part() for tree in trees)
-        known = {node, *self.hearing.of(node), *(each for part in parts for each in _below(part))}
+        known = {node, *self.hearing.of(node), *(c.node for part in parts for c in part.children)}
+        known.update(witness.of.node for part in parts for witness in part.witnesses)
         return BaseKit(node, self.air, parts, self._keys(known, secret))
 
     @cached_property
@@ -104,12 +106,6 @@ class Plan:
             if (secret, node) not in keys:
                 keys[secret, node] = node_key(secret, node)
         return {node: keys[secret, node] for node in sorted(nodes)}
-
-
-def _below(part: Part | BasePart) -> Iterator[int]:
-    for child, grandchildren in part.grandchildren.items():
-        yield child
-        yield from (grandchild.place.node for grandchild in grandchildren)
 
 
 class _Branches(Mapping[int, Branch]):

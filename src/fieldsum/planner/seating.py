@@ -100,10 +100,11 @@ class Seating:
 
     def base_part(self) -> BasePart:
         tree, roots = self._layout.tree, self._layout.shape.children(BASE)
+        depth = self._layout.shape.depth
         return BasePart(
             tree=tree,
             children=tuple(self._places[row] for row in roots),
-            grandchildren=self._grandchildren(BASE, self._hearing.of(tree.base)),
+            witnesses=tuple(w for row, w in self._witnesses.items() if depth[row] == 2),
             door=first_door(self._air),
             areas={number: self._branches[number].area for number in self._layout.branch_rows},
         )

@@ -11,14 +11,15 @@ import numpy as np
 
 from fieldsum.planner.arrays import Floats, Ints
 from fieldsum.planner.layout import Layout
+from fieldsum.planner.schedule import LIKELY_ATTEMPTS
 from fieldsum.planner.shape import BASE
 from fieldsum.planner.trees.links import Links
-from fieldsum.protocol.plan import WITNESS_ASKS
+from fieldsum.protocol.plan import WITNESS_ASKS, WORTH_OVERHEARING
 
-WORTH_A_WITNESS = 16
-"""Sensors in the relay's subtree."""
 DEAF = 0.3
 """A link serves for overhearing unless it loses this share of what a good one would carry."""
+DEAFEST_WITNESS = 0.9
+"""Summed over its three links: from the relay, and to and from the grandparent."""
 DEAREST_WEIGHT = 2.0
 """What a witness's spending counts for, as a share of the dearest sensor's, beside its deafness."""
 BASE_ASKS_FIRST = 2
@@ -31,7 +32,7 @@ def appoint_witnesses(layout: Layout, links: Links, round_mc: Floats) -> Layout:
     witness, witness_slot = layout.witness.copy(), layout.witness_slot.copy()
     free = dict(zip(shape.sensors.tolist(), range(len(shape)), strict=True))
     dearness = DEAREST_WEIGHT * round_mc / round_mc.max(initial=0)
-    heavy = np.flatnonzero((shape.size >= WORTH_A_WITNESS) & (shape.above != BASE))
+    heavy = np.flatnonzero((shape.size >= WORTH_OVERHEARING) & (shape.above != BASE))
     askers = shape.parents(tree.base)[shape.above[heavy]]
     is_bare = _deafness(links, shape.sensors[heavy], askers) > DEAF
     bare = zip(heavy[is_bare].tolist(), askers[is_bare].tolist(), strict=True)
@@ -46,7 +47,7 @@ def appoint_witnesses(layout: Layout, links: Links, round_mc: Floats) -> Layout:
         offers = sorted(
             (deaf + dearness[free[node]], node)
             for node, deaf in zip(near.tolist(), deafness.tolist(), strict=True)
-            if deaf <= 2 * DEAF and free.get(node, shape.above[row]) != shape.above[row]
+            if deaf <= DEAFEST_WITNESS and free.get(node, shape.above[row]) != shape.above[row]
         )
         for _, node in offers:
             if slot := _slot_to_ask(layout, row, free[node]):
@@ -57,26 +58,32 @@ def appoint_witnesses(layout: Layout, links: Links, round_mc: Floats) -> Layout:
 
 def _deafness(links: Links, senders: Ints, hearers: Ints) -> Floats:
     rows = links.find(senders, hearers)
-    return np.r_[links.deafness, 1.0][rows]  # type: ignore[no-any-return]
+    return np.where(rows >= 0, links.deafness[rows], 1.0)
 
 
 def _slot_to_ask(layout: Layout, row: int, witness: int) -> int | None:
     """None if the witness's own work would clash with this."""
     tree, parent = layout.tree, int(layout.shape.above[row])
-    asker, phase = int(layout.shape.above[parent]), int(layout.slot[row]) % tree.period
-    busy = _phases(layout, witness)
-    if phase in busy:
+    asker, busy = int(layout.shape.above[parent]), _likely_ticks(layout, witness)
+    if layout.slot[row] in busy:
         return None
     if asker == BASE:
         first = int(layout.slot[parent]) + BASE_ASKS_FIRST * tree.base_period + 1
     else:
-        first, busy = int(layout.slot[parent]) + tree.period + 1, busy | _phases(layout, asker)
-    stop = min(first + tree.period, tree.closing - (WITNESS_ASKS - 1) * tree.period)
-    return next((t for t in range(first, stop) if t % tree.period not in {phase, *busy}), None)
+        first = int(layout.slot[parent]) + tree.period + 1
+        busy |= _likely_ticks(layout, asker)
+    span = (WITNESS_ASKS - 1) * tree.period
+    for slot in range(first, min(first + tree.period, tree.closing - span)):
+        if busy.isdisjoint(range(slot, slot + span + 1, tree.period)):
+            return slot
+    return None
 
 
-def _phases(layout: Layout, row: int) -> set[int]:
-    """Those in which it sends, or listens to its children and grandchildren."""
-    children = layout.shape.children(row)
-    family = [row, *children, *(g for child in children for g in layout.shape.children(child))]
-    return set((layout.slot[family] % layout.tree.period).tolist())
+def _likely_ticks(layout: Layout, row: int) -> set[int]:
+    """Those in which it is likely to send, or to listen to its children and grandchildren."""
+    tree, shape = layout.tree, layout.shape
+    children = shape.children(row)
+    family = [row, *children, *(below for child in children for below in shape.children(child))]
+    period = np.where(shape.above[family] == BASE, tree.base_period, tree.period)
+    ticks = layout.slot[family] + np.outer(range(LIKELY_ATTEMPTS + 1), period)
+    return set(ticks.ravel().tolist())

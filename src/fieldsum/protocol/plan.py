@@ -27,6 +27,8 @@ CALLING_FREQUENCY: Final = 0
 """Where sensors that have lost the time call for it."""
 MAX_CHILDREN = 3
 """A plan gives a sensor two children where it can, which leaves room to adopt one."""
+WORTH_OVERHEARING: Final = 16
+"""A relay of so many sensors is given a witness if need be, and is found again after a repair."""
 WITNESS_ASKS: Final = 4
 """The ticks in which a witness can be asked. It pays for a window in each. See
 journal/witnesses.md."""
@@ -100,6 +102,10 @@ class Place(NamedTuple):
     subtree: int
     """How many sensors send through it, itself included."""
 
+    def is_under(self, top: "Place") -> bool:
+        """Whether the plan routes it through that sensor, or it is that sensor."""
+        return self.branch == top.branch and 0 <= self.seat - top.seat < top.subtree
+
 
 class Witness(NamedTuple):
     """A sensor that overhears a heavy relay for its grandparent, which is too far away to."""
@@ -112,8 +118,8 @@ class Witness(NamedTuple):
     of: Place
 
     @property
-    def last_tick(self) -> int:
-        return self.slot + (WITNESS_ASKS - 1) * self.period
+    def ticks(self) -> range:
+        return range(self.slot, self.slot + WITNESS_ASKS * self.period, self.period)
 
 
 class Grandchild(NamedTuple):
@@ -167,7 +173,8 @@ class SensorKit:
 class BasePart:
     tree: Tree
     children: tuple[Place, ...]
-    grandchildren: Mapping[int, tuple[Grandchild, ...]]
+    witnesses: tuple[Witness, ...]
+    """Of its grandchildren."""
     door: int
     areas: Mapping[int, int]
     """The area of each branch."""

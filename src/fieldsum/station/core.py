@@ -5,7 +5,6 @@ branches together, or anything else: each frame goes to the engine as its own se
 """
 
 from collections.abc import Callable
-from contextlib import suppress
 from functools import partial
 from itertools import groupby
 
@@ -23,6 +22,7 @@ from fieldsum.protocol.notices import Move, read_knock
 from fieldsum.protocol.plan import BASE_DUTY, TURNAROUND_S, BaseKit, BasePart
 from fieldsum.protocol.recipe import Recipe
 from fieldsum.protocol.sums import Section, decode_sections, encode_sections
+from fieldsum.station.salvage import Salvage
 
 ACKS = 4
 """A child that hears none carries its sums again, which costs it far more than an ack costs us."""
@@ -85,31 +85,33 @@ class Station:
         """Sums are welcome from any neighbour, even one that is still on an earlier tree."""
         if (frame.round, frame.sender) in self._heard:
             return
-        sections = self._pass_on(frame)
+        sections = decode_sections(frame.body, frame.round)
+        self._pass_on(frame.round, frame.sender, sections)
+        self._heard.add((frame.round, frame.sender))
+        self._salvage.note_arrived(sections)
         gathering = self._gathering
         if gathering and gathering.round == frame.round and frame.sender in gathering.watches:
             watch = gathering.watches[frame.sender]
             self._children.note_heard(watch.child, frame, sections)
             gathering.hear(watch, sections, ACKS)
-            if gathering.is_complete():
-                self._close_round(gathering)
+            self._close_if_whole(gathering)
 
     def _overhear(self, frame: Frame) -> None:
         gathering = self._gathering
         if gathering and frame.kind == frames.SUMS and frame.round == gathering.round:
-            gathering.overhear(frame)
-            if gathering.is_complete():
-                self._close_round(gathering)
+            self._salvage.overhear(frame)
+            self._close_if_whole(gathering)
 
-    def _pass_on(self, frame: Frame) -> list[Section]:
-        sections = decode_sections(frame.body, frame.round)
+    def _pass_on(self, round_: int, sender: int, sections: list[Section]) -> None:
         known = [section for section in sections if section.branch in self._areas]
         known.sort(key=lambda section: self._areas[section.branch])
         for area, share in groupby(known, lambda section: self._areas[section.branch]):
-            payload = encode_sections(list(share), frame.round)
-            self._deliver(Delivery(area, self._kit.node, frame.round, frame.sender, payload))
-        self._heard.add((frame.round, frame.sender))
-        return sections
+            payload = encode_sections(list(share), round_)
+            self._deliver(Delivery(area, self._kit.node, round_, sender, payload))
+
+    def _close_if_whole(self, gathering: Gathering) -> None:
+        if all(watch.heard for watch in gathering.watches.values()) and self._salvage.is_done():
+            self._close_round(gathering)
 
     def _hear_knock(self, frame: Frame, started_s: float) -> None:
         error_s = abs(started_s - self._voice.time_s(frame.round, frame.half_tick))
@@ -126,20 +128,17 @@ class Station:
     def _open_round(self, round_: int) -> None:
         tree = self._part.tree
         self._heard = {heard for heard in self._heard if heard[0] >= round_ - 1}
-        below = self._part.grandchildren
-        gathering = Gathering(self._voice, self._children, below, round_, tree.base_attempts, 1)
+        gathering = Gathering(self._voice, self._children, {}, round_, tree.base_attempts, copies=1)
         self._gathering = gathering
+        self._salvage = Salvage(self._voice, self._part.witnesses, round_)
         self._end_phase_at(round_, tree.closing, partial(self._close_round, gathering))
 
     def _close_round(self, gathering: Gathering) -> None:
         """A base that hears nothing keeps quiet, so that the engine finds its area a refuge."""
         gathering.close()
         self._gathering = None
-        for watch in gathering.watches.values():
-            for grandchild in watch.grandchildren:
-                if grandchild.frame and not grandchild.has_arrived:
-                    with suppress(MalformedFrameError):
-                        self._pass_on(grandchild.frame)
+        for sender, sections in self._salvage.close().items():
+            self._pass_on(gathering.round, sender, sections)
         base, guest = self._kit.node, self._part.tree.guest
         if not self._seems_deaf:
             for area in (base,) if guest is None else (base, guest):

@@ -5,15 +5,14 @@ It names the nodes whose keys the base needs, and leaves the keys out.
 
 import json
 from dataclasses import astuple
-from typing import Any
 
 from fieldsum.protocol.keys import node_key
-from fieldsum.protocol.plan import Air, BaseKit, BasePart, Grandchild, Place, Tree, Witness
+from fieldsum.protocol.plan import Air, BaseKit, BasePart, Place, Tree, Witness
 
 
 def encode_kit(kit: BaseKit) -> bytes:
     parts = [
-        (astuple(part.tree), part.children, part.grandchildren, part.door, list(part.areas.items()))
+        (astuple(part.tree), part.children, part.witnesses, part.door, list(part.areas.items()))
         for part in kit.parts
     ]
     return json.dumps([kit.node, astuple(kit.air), parts, list(kit.keys)]).encode()
@@ -25,15 +24,10 @@ def decode_kit(data: bytes, secret: bytes) -> BaseKit:
         BasePart(
             Tree(*tree),
             tuple(map(Place._make, children)),
-            {int(child): tuple(map(_grandchild, each)) for child, each in below.items()},
+            tuple(Witness._make([*row[:-1], Place(*row[-1])]) for row in witnesses),
             door,
             dict(areas),
         )
-        for tree, children, below, door, areas in rows
+        for tree, children, witnesses, door, areas in rows
     )
     return BaseKit(base, Air(*air), parts, {node: node_key(secret, node) for node in known})
-
-
-def _grandchild(row: list[Any]) -> Grandchild:
-    place, is_audible, witness = Place(*row[0]), row[1], row[2]
-    return Grandchild(place, is_audible, witness and Witness._make([*witness[:-1], place]))
