@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 from functools import partial
 from typing import Final
 
-from fieldsum.node.allowance import URGENT, USEFUL
+from fieldsum.node.allowance import MINOR, URGENT, USEFUL
 from fieldsum.node.clock import WIDER_EVERY
 from fieldsum.node.voice import Moment, Voice
 from fieldsum.protocol import frames
@@ -186,7 +186,9 @@ class Children:
             return None
         body = Notice(self._voice.move, Slots(child.slot, self.slot or 0), recipe).encode()
         flags = frames.HEARD if child.heard_round == moment[0] else 0
-        worth = USEFUL if child.steady and not child.is_unproven() else URGENT
+        worth = MINOR if is_second or child.silent else USEFUL
+        if not child.steady or child.is_unproven():
+            worth = URGENT
         return self._voice.say_at(
             moment, frames.NOTICE, child.node, child.frequency, worth, body, flags
         )

@@ -35,8 +35,7 @@ FEW_ASKS: Final = 3
 """The most for a light child, and for any grandchild."""
 EXCUSED_ROUNDS: Final = 2
 """A trunk lets a child go unasked so many rounds running. See journal/levelling-the-trees.md."""
-LAST_ASKED_BY_SILENCE: Final = (9, 5, 2, 1, 1, 1, 1, 1)
-"""By how many rounds a child has been silent: the last retry at which it is still asked."""
+LAST_ASKED_BY_SILENCE: Final = (9, 3, 1, 1, 1, 1, 1, 1)
 LONGEST_HOLD: Final = 4
 """In attempts. Longer holds pass from parent to parent until a whole branch is late."""
 
@@ -120,11 +119,13 @@ class Gathering:
         self._is_base = children.slot is None
         self._is_trunk = sum([child.weight for child in children]) >= TRUNK
         self._excuses = 1 if is_wanted else EXCUSED_ROUNDS
+        is_spent = voice.flags & frames.MAROONED == frames.SPENT
         self.watches: dict[int, Watch] = {}
         for child in children.by_node.values():
             planned = grandchildren.get(child.node, ())
             lookouts = _lookouts(child, planned, children) if child.silent < GONE else []
-            unasked = max(copies, 1 + sends_twice(is_wanted, child.weight))
+            is_told = is_spent and child.weight >= HEAVY
+            unasked = max(copies, 1 + (is_told or sends_twice(is_wanted, child.weight)))
             last_attempt = min(attempts, unasked + self._last_asked(child)) - 1
             watch = Watch(child, lookouts, unasked, last_attempt, child.weight)
             self.watches[child.node] = watch
@@ -220,7 +221,7 @@ class Gathering:
         if not self._voice.allowance.affords(self._voice.now_s, worth):
             watch.last_attempt = attempt
             return None
-        if is_urgent or nth < FEW_ASKS:
+        if is_urgent or (nth < FEW_ASKS and not (child.silent and self._is_trunk)):
             self._plan_ask(watch, attempt + 1)
         if is_urgent and nth == 2 - child.silent:
             for grandchild in watch.grandchildren:

@@ -103,7 +103,7 @@ class Voice:
         return soonest_s
 
     def run_errands(self) -> Send | None:
-        """Run what is due, earliest first, until one has a frame to send."""
+        """Run what is due, by its time and then by when it was planned, until one has a frame."""
         while (due_s := self.next_errand_s()) <= self.now_s + PUNCTUAL_S:
             for name, (at_s, errand) in self._errands.items():
                 if at_s == due_s:

@@ -26,8 +26,11 @@ class Salvage:
         """By branch, the seats that came the usual way."""
         self._at_hand: dict[int, int] = defaultdict(int)
         """Those, and any that were overheard."""
-        for witness in witnesses:
-            self._plan_ask(witness, witness.slot)
+        # All are planned now, to come before the acks that will fill nearly every tick.
+        self._asks = [(witness, tick) for witness in witnesses for tick in witness.ticks]
+        for number, (witness, tick) in enumerate(self._asks):
+            ask = partial(self._ask, witness, tick)
+            voice.schedule(TESTIMONY, number, voice.time_s(round_, 2 * tick), ask)
 
     def note_arrived(self, sections: list[Section]) -> None:
         for section in sections:
@@ -46,8 +49,8 @@ class Salvage:
 
     def close(self) -> dict[int, list[Section]]:
         """By sender, the overheard sums that hold a reading which did not arrive."""
-        for witness in self._witnesses:
-            self._voice.cancel(TESTIMONY, witness.node)
+        for number in range(len(self._asks)):
+            self._voice.cancel(TESTIMONY, number)
         return {
             sender: [each for each in sections if each.roll & ~self._arrived[each.branch]]
             for sender, sections in self._overheard.items()
@@ -57,15 +60,9 @@ class Salvage:
         seats = self._at_hand[relay.branch] >> relay.seat & (1 << relay.subtree) - 1
         return not seats & 1 and 2 * seats.bit_count() < relay.subtree
 
-    def _plan_ask(self, witness: Witness, tick: int) -> None:
-        if tick in witness.ticks:
-            at_s = self._voice.time_s(self._round, 2 * tick)
-            self._voice.schedule(TESTIMONY, witness.node, at_s, partial(self._ask, witness, tick))
-
     def _ask(self, witness: Witness, tick: int) -> Send | None:
         if not self._lacks(witness.of):
             return None
-        self._plan_ask(witness, tick + witness.period)
         moment, node = (self._round, 2 * tick), witness.node
         return self._voice.say_at(
             moment, frames.ASK, node, witness.frequency, URGENT, flags=frames.WITNESS
