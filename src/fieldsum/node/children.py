@@ -14,7 +14,7 @@ from typing import Final
 
 from fieldsum.node.allowance import MINOR, URGENT, USEFUL
 from fieldsum.node.clock import WIDER_EVERY
-from fieldsum.node.voice import Moment, Voice
+from fieldsum.node.voice import Moment, Voice, is_second_opening
 from fieldsum.protocol import frames
 from fieldsum.protocol.frames import Frame
 from fieldsum.protocol.hardware import Send
@@ -37,6 +37,11 @@ RETELL_ROUNDS: Final = 3
 """The least time between two notices to one child about another branch's recipe."""
 LEAST_GAP: Final = 3
 """Ticks from a child's slot to its parent's. Slots fall along every link, so there is no loop."""
+
+
+def usual_weight(before: int, frame: list[Section]) -> int:
+    """Both ends of a link keep this figure, so that they agree on how many copies it takes."""
+    return max(sum([section.weight for section in frame]), 3 * before // 4)
 
 
 @dataclass(slots=True)
@@ -87,7 +92,7 @@ class Children:
     def note_heard(self, child: Child, frame: Frame, sections: list[Section]) -> None:
         fresh = [section for section in sections if section.round == frame.round]
         child.heard_round, child.silent = frame.round, 0
-        child.weight = max(sum([section.weight for section in fresh]), 3 * child.weight // 4)
+        child.weight = usual_weight(child.weight, fresh)
         versions: dict[int, int] = {}
         for section in fresh:
             versions.setdefault(section.branch, section.version)
@@ -142,7 +147,7 @@ class Children:
         """
 
         def tell(moment: Moment) -> Send | None:
-            if not _is_second_opening(moment):
+            if not is_second_opening(moment):
                 return None
             body = Notice(self._voice.move).encode()
             return self._voice.say_at(moment, frames.NOTICE, node, frequency, USEFUL, body)
@@ -175,7 +180,7 @@ class Children:
         return None
 
     def _tell(self, child: Child, moment: Moment) -> Send | None:
-        round_, is_second = moment[0] + 1, _is_second_opening(moment)
+        round_, is_second = moment[0] + 1, is_second_opening(moment)
         recipe = self._stale_recipe(child, round_)
         copies = max(child.owed, self._copies(child) if recipe else 0)
         if is_second:
@@ -186,13 +191,9 @@ class Children:
             return None
         body = Notice(self._voice.move, Slots(child.slot, self.slot or 0), recipe).encode()
         flags = frames.HEARD if child.heard_round == moment[0] else 0
-        worth = MINOR if is_second or child.silent else USEFUL
+        worth = MINOR if is_second else USEFUL
         if not child.steady or child.is_unproven():
             worth = URGENT
         return self._voice.say_at(
             moment, frames.NOTICE, child.node, child.frequency, worth, body, flags
         )
-
-
-def _is_second_opening(moment: Moment) -> bool:
-    return bool(moment[1] & 1)

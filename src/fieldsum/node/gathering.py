@@ -40,9 +40,13 @@ LONGEST_HOLD: Final = 4
 """In attempts. Longer holds pass from parent to parent until a whole branch is late."""
 
 
-def sends_twice(is_wanted: bool, carried: int) -> bool:
-    """Where readings are wanted, all but a trunk send a second copy, and are asked after it."""
-    return is_wanted and carried < TRUNK
+def sends_twice(weight: int, is_wanted: bool, parent_flags: int) -> bool:
+    """All but a trunk do where readings are wanted, and the heavy do if the parent is nearly spent.
+
+    Such a child is not asked until after its second copy.
+    """
+    is_spent = parent_flags & frames.MAROONED == frames.SPENT
+    return (is_wanted and weight < TRUNK) or (is_spent and weight >= HEAVY)
 
 
 @dataclass(slots=True)
@@ -52,8 +56,6 @@ class Lookout:
     place: Place
     is_audible: bool
     witness: Witness | None
-    is_planned: bool
-    """If so, it is wanted only while it sends to this child."""
     frame: Frame | None = None
     weight: int = 0
     asks: int = 0
@@ -89,6 +91,10 @@ class Watch:
         is_missed = grandchild.frame is None and not grandchild.has_arrived
         return is_missed and subtree >= HEAVY and self.missing() >= max(HEAVY, subtree // 2)
 
+    def worth_of_bridging(self) -> float:
+        """An absent child's children will soon knock, and frames must be left to answer them."""
+        return USEFUL if self.child.silent >= ABSENT else URGENT
+
     def is_urgent(self) -> bool:
         child = self.child
         is_there = child.silent < ABSENT and not child.is_unproven()
@@ -96,8 +102,8 @@ class Watch:
 
 
 def _lookouts(child: Child, planned: tuple[Grandchild, ...], children: Children) -> list[Lookout]:
-    lookouts = [Lookout(each.place, each.is_audible, each.witness, True) for each in planned]
-    lookouts += [Lookout(place, True, None, False) for place in child.newcomers]
+    lookouts = [Lookout(each.place, each.is_audible, each.witness) for each in planned]
+    lookouts += [Lookout(place, True, None) for place in child.newcomers]
     return [each for each in lookouts if each.place.node not in children.by_node]
 
 
@@ -119,13 +125,11 @@ class Gathering:
         self._is_base = children.slot is None
         self._is_trunk = sum([child.weight for child in children]) >= TRUNK
         self._excuses = 1 if is_wanted else EXCUSED_ROUNDS
-        is_spent = voice.flags & frames.MAROONED == frames.SPENT
         self.watches: dict[int, Watch] = {}
         for child in children.by_node.values():
             planned = grandchildren.get(child.node, ())
             lookouts = _lookouts(child, planned, children) if child.silent < GONE else []
-            is_told = is_spent and child.weight >= HEAVY
-            unasked = max(copies, 1 + (is_told or sends_twice(is_wanted, child.weight)))
+            unasked = max(copies, 1 + sends_twice(child.weight, is_wanted, voice.flags))
             last_attempt = min(attempts, unasked + self._last_asked(child)) - 1
             watch = Watch(child, lookouts, unasked, last_attempt, child.weight)
             self.watches[child.node] = watch
@@ -164,9 +168,12 @@ class Gathering:
                 watch.last_attempt, watch.grandchildren = 0, []
                 self._voice.cancel(frames.ASK, child.node)
             for grandchild in watch.grandchildren:
-                if grandchild.place.node == frame.sender and (
-                    frame.to == child.node & 255 or not grandchild.is_planned
-                ):
+                if grandchild.place.node == frame.sender and frame.to == child.node & 255:
+                    if child.silent > ABSENT and not frame.flags & frames.ADRIFT:
+                        # The child thrives elsewhere. Sums that went both ways would clash above.
+                        self.stop_asking(watch)
+                        watch.last_attempt, watch.grandchildren = 0, []
+                        break
                     sections = decode_rolls(frame.body, frame.round)
                     grandchild.frame, grandchild.weight = frame, sum([s.weight for s in sections])
 
@@ -237,10 +244,11 @@ class Gathering:
             self._plan_witness_ask(watch, grandchild, witness, tick + witness.period)
             if not watch.lacks(grandchild):
                 return None
-            if not self._voice.allowance.affords(self._voice.now_s, URGENT):
+            worth = watch.worth_of_bridging()
+            if not self._voice.allowance.affords(self._voice.now_s, worth):
                 grandchild.last_tick = 0
             grandchild.asks, grandchild.asked_tick = grandchild.asks + 1, tick
-            return self._say(witness.node, witness.frequency, tick, 0, URGENT, frames.WITNESS)
+            return self._say(witness.node, witness.frequency, tick, 0, worth, frames.WITNESS)
 
         if tick in witness.ticks:
             self._voice.schedule(frames.ASK, witness.of.node, self._attempt_s(tick, 0), ask)
@@ -266,7 +274,7 @@ class Gathering:
         is_ours = is_absent or watch.heard or attempt + 1 - watch.copies not in ASKED_AT
         grandchild.asks += is_ours
         self._plan_grandchild_ask(watch, grandchild, attempt + 1)
-        worth = URGENT if place.subtree >= HEAVY else MINOR
+        worth = watch.worth_of_bridging() if place.subtree >= HEAVY else MINOR
         return (
             self._say(place.node, place.frequency, place.slot, attempt, worth) if is_ours else None
         )

@@ -2,10 +2,10 @@
 
 from functools import partial
 
-from fieldsum.node.allowance import URGENT
+from fieldsum.node.allowance import URGENT, USEFUL
 from fieldsum.node.children import ABSENT, BOTH_OPENINGS, LEAST_GAP, Child, Children
 from fieldsum.node.uplink import Uplink
-from fieldsum.node.voice import Moment, Voice
+from fieldsum.node.voice import Moment, Voice, is_second_opening
 from fieldsum.protocol import frames
 from fieldsum.protocol.frames import Frame
 from fieldsum.protocol.hardware import Send
@@ -53,11 +53,13 @@ class Route:
 
         A frame that has lost most of its load shows nothing.
         """
-        if child.weight < WORTH_OVERHEARING or 2 * sum([s.weight for s in sections]) < child.weight:
+        if 2 * sum([section.weight for section in sections]) < child.weight:
+            return
+        child.newcomers = []
+        if child.weight < WORTH_OVERHEARING:
             return
         planned = [each.place for each in self.part.grandchildren.get(child.node, ())]
         covered = [place for place in planned if any(s.holds(place) for s in sections)]
-        child.newcomers = []
         for place in self._relays:
             if place.node == child.node or not any(s.holds(place) for s in sections):
                 continue
@@ -113,7 +115,8 @@ class Route:
     def _knock(self, node: int, frequency: int, knock: Knock, moment: Moment) -> Send | None:
         if not self.uplink.is_hunting():
             return None
-        return self._voice.say_at(moment, frames.KNOCK, node, frequency, URGENT, knock.encode())
+        worth = USEFUL if is_second_opening(moment) else URGENT
+        return self._voice.say_at(moment, frames.KNOCK, node, frequency, worth, knock.encode())
 
     def _may_switch(self, frame: Frame, slots: Slots, round_: int) -> bool:
         place = self.uplink.place_of(frame.sender)

@@ -15,11 +15,10 @@ from fieldsum.node.voice import PUNCTUAL_S
 from fieldsum.protocol import frames
 from fieldsum.protocol.bits import MalformedFrameError
 from fieldsum.protocol.frames import Frame
-from fieldsum.protocol.hardware import Listen, Send, Step
+from fieldsum.protocol.hardware import Listen, Step
 from fieldsum.protocol.keys import Keyring
 from fieldsum.protocol.plan import CALLING_FREQUENCY, Part, Place, SensorKit
 from fieldsum.protocol.sums import MAX_AGE, decode_rolls
-from fieldsum.units import HOUR_S
 
 SWEEP_ROUNDS: Final = 1.02
 """A little over one, so that every neighbour has sent during a sweep."""
@@ -46,14 +45,7 @@ class Search:
     def __init__(self, kit: SensorKit, part: Part, earliest_round: int, now_s: float) -> None:
         self._kit, self._part, self._earliest_round = kit, part, earliest_round
         self._keys = Keyring(kit.keys)
-        call = Frame(frames.KNOCK, frames.LOST, kit.node, part.tree.base, 0)
-        self._call = Send(CALLING_FREQUENCY, frames.seal(call, kit.keys[kit.node]))
-        self._calls, self._nth_call = Calls(kit.air, part, now_s), 1
-        self.began_s = now_s
-        self.called_s: list[float] = []
-        """In the last hour."""
-        self.due_s = self._calls.times_s(self._nth_call)
-        """The copies of its next call that are yet to go."""
+        self.calls = Calls(kit, part, now_s)
         self._sweeps = 0
         self._glances: list[Listen] = []
         self._begin_sweep(now_s)
@@ -61,15 +53,11 @@ class Search:
     def wake(self, now_s: float) -> Step:
         if now_s >= self._next_sweep_s - PUNCTUAL_S:
             self._begin_sweep(now_s)
-        is_calling = now_s >= self.due_s[0] - PUNCTUAL_S
-        if is_calling:
-            self._note_call(now_s)
-        brief = [self._muster, *self._calls.appointments(now_s)]
-        if self.called_s and self._part.hears_base:
-            brief.append(self._calls.wait(self.called_s[-1]))
+        call = self.calls.make(now_s)
+        brief = [self._muster, *self.calls.appointments(now_s)]
         pieces = [piece for each in (self._sweep, *self._glances) for piece in _around(each, brief)]
-        wake_s = min(self.due_s[0], self._next_sweep_s)
-        return Step(self._call if is_calling else None, (*brief, *pieces), wake_s)
+        wake_s = min(self.calls.due_s[0], self._next_sweep_s)
+        return Step(call, (*brief, *pieces), wake_s)
 
     def hear(self, started_s: float, data: bytes) -> Fix | None:
         if sums := frames.glimpse(data):
@@ -78,21 +66,10 @@ class Search:
         if frame is None:
             return None
         if frame.is_call():
-            self._calls.follow(frame.sender, started_s)
+            self.calls.follow(frame.sender, started_s)
             return None
         network_s = frame.round * air.round_s + frame.half_tick * air.tick_s / 2
         return Fix(network_s, not frame.flags & frames.STEADY)
-
-    def next_call_replaces_s(self) -> float:
-        """Its next call stands in for any sums that are due before this."""
-        return min(self.due_s[0], self.began_s + self._nth_call * self._kit.air.round_s)
-
-    def _note_call(self, now_s: float) -> None:
-        self.called_s = [*(at_s for at_s in self.called_s if at_s > now_s - HOUR_S), now_s]
-        del self.due_s[0]
-        if not self.due_s:
-            self._nth_call += 1
-            self.due_s = self._calls.times_s(self._nth_call)
 
     def _begin_sweep(self, now_s: float) -> None:
         """Neighbours' sums are likeliest; then its parent's asks; then other lost sensors."""
@@ -100,7 +77,7 @@ class Search:
         landmark = self._first_landmark()
         frequency = (landmark.frequency, part.place.frequency, CALLING_FREQUENCY)[self._sweeps % 3]
         self._sweep = Listen(frequency, now_s, SWEEP_ROUNDS * round_s)
-        self._muster = self._calls.muster(round((now_s - self.began_s) / round_s) + 1)
+        self._muster = self.calls.muster(now_s)
         rest_rounds = min(3**self._sweeps, LONGEST_REST_ROUNDS)
         self._next_sweep_s = now_s + (SWEEP_ROUNDS + rest_rounds) * round_s
         self._sweeps += 1

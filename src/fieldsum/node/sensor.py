@@ -16,9 +16,11 @@ from functools import partial
 from typing import Final
 
 from fieldsum.node.allowance import NEARLY_SPENT, ROUTINE, SPARE_COPY, VITAL
+from fieldsum.node.calls import Calls
+from fieldsum.node.children import usual_weight
 from fieldsum.node.clock import FRESH_S, Clock
 from fieldsum.node.flash import Flash
-from fieldsum.node.gathering import HEAVY, TRUNK, Gathering, Watch, sends_twice
+from fieldsum.node.gathering import TRUNK, Gathering, Watch, sends_twice
 from fieldsum.node.load import Load, take_reading
 from fieldsum.node.route import Route
 from fieldsum.node.search import Fix, Search
@@ -80,7 +82,7 @@ class Sensor:
     def hear(self, now_s: float, started_s: float, frame: bytes) -> Step | None:
         if search := self._search:
             fix = search.hear(started_s, frame)
-            return self._rejoin(search, fix, started_s, now_s) if fix else search.wake(now_s)
+            return self._rejoin(search.calls, fix, started_s, now_s) if fix else search.wake(now_s)
         network_s = self._clock.network(now_s)
         heard = unseal(frame, self._keys, min(self._round, int(network_s // self._voice.round_s)))
         if heard is None or heard.sender == self._kit.node:
@@ -162,11 +164,11 @@ class Sensor:
     def _copies(self) -> list[float]:
         """The worth of each copy that it sends unasked."""
         part, uplink = self._route.part, self._route.uplink
-        if not uplink.parent and part.place.subtree >= TRUNK:
+        if not uplink.parent and uplink.weight >= TRUNK:
             return [ROUTINE]  # A base asks with mains power, so these short batteries are spared.
-        is_wanted = sends_twice(self._is_wanted(), part.place.subtree)
-        is_unasked = uplink.is_parent_spent() and part.place.subtree >= HEAVY
-        if uplink.parent and part.tree.copies == 1 and (is_wanted or is_unasked):
+        is_twice = sends_twice(uplink.weight, self._is_wanted(), uplink.parent_flags)
+        # A hunter needs its allowance for knocks.
+        if uplink.parent and part.tree.copies == 1 and is_twice and not uplink.is_hunting():
             return [ROUTINE, SPARE_COPY]
         return [ROUTINE] * part.tree.copies
 
@@ -216,7 +218,7 @@ class Sensor:
         elif not (uplink.parent and any(section.holds(uplink.parent) for section in sections)):
             return
         heard = any(section.holds(own) for section in sections)
-        is_overheard = uplink.grandparent or own.subtree >= WORTH_OVERHEARING
+        is_overheard = uplink.grandparent or uplink.weight >= WORTH_OVERHEARING
         if arrived or frame.sender != uplink.parent_node or not is_overheard:
             self._end_confirmed(heard)
         else:  # The grandparent may have overheard us, which would spare sending it all again.
@@ -238,6 +240,7 @@ class Sensor:
 
     def _end_round(self) -> None:
         self._voice.cancel(END_OF_PHASE, self._kit.node)
+        self._route.uplink.weight = usual_weight(self._route.uplink.weight, self._load.carried)
         self._route.hunt(can_find_doors=self._clock.steady)
         self._flash.save_time(self._round)
         self._gather(self._round + 1)
@@ -307,22 +310,22 @@ class Sensor:
         self._search = Search(self._kit, self._route.part, self._flash.round, now_s)
         return self._search.wake(now_s)
 
-    def _rejoin(self, search: Search, fix: Fix, started_s: float, now_s: float) -> Step:
+    def _rejoin(self, calls: Calls, fix: Fix, started_s: float, now_s: float) -> Step:
         """A sensor that has called may be awaited, so its next call comes before its next sums."""
         voice, clock, self._search = self._voice, self._clock, None
         clock.restart(started_s, fix.network_s, fix.is_rough)
-        voice.now_s, woke_s = clock.network(now_s), clock.network(search.began_s)
+        voice.now_s, woke_s = clock.network(now_s), clock.network(calls.began_s)
         if not fix.is_rough:
             voice.fresh_until_s = fix.network_s + FRESH_S
         voice.allowance.forget(woke_s)
-        for called_s in search.called_s:
+        for called_s in calls.called_s:
             voice.allowance.spend(clock.network(called_s), voice.air.on_air_s(ASK_BYTES), ROUTINE)
-        slot, replaced_s = self._route.uplink.slot, clock.network(search.next_call_replaces_s())
+        slot, replaced_s = self._route.uplink.slot, clock.network(calls.next_replaces_s())
         round_ = max(voice.next_round_with(slot), int(woke_s // voice.round_s) + 1)
-        if search.called_s and voice.sums_time_s(round_, slot) < replaced_s:
+        if calls.called_s and voice.sums_time_s(round_, slot) < replaced_s:
             round_ += 1
         if voice.sums_time_s(round_, slot) >= replaced_s:
-            for copy, at_s in enumerate(search.due_s):
+            for copy, at_s in enumerate(calls.due_s):
                 voice.announce(copy, clock.network(at_s), ROUTINE)
         self._gather(round_)
         return self._step(None)

@@ -51,6 +51,8 @@ class Uplink:
         self._part = part
         self.misses = self._snubs = self._hunts = self._knocks = 0
         self._is_marooned = self._is_bridged = False
+        self.weight = part.place.subtree
+        """How many readings it usually sends."""
         self._departures: list[int] = []
         """The rounds in which it gave up on its planned parent."""
         self.attach(part.parent, Slots(part.place.slot, part.parent.slot if part.parent else 0))
@@ -77,9 +79,6 @@ class Uplink:
             self.misses >= (patience if self.parent else BASE_PATIENCE) or self._snubs >= SNUBS
         )
         return failing or self.parent_flags & frames.MAROONED == frames.MAROONED
-
-    def is_parent_spent(self) -> bool:
-        return self.parent_flags & frames.MAROONED == frames.SPENT
 
     def flags(self, is_spent: bool) -> int:
         """What this sensor's frames tell its children."""

@@ -28,6 +28,10 @@ Moment = tuple[int, int]
 """A round, and a half-tick in it."""
 
 
+def is_second_opening(moment: Moment) -> bool:
+    return bool(moment[1] & 1)
+
+
 class Voice:
     """A node's diary of errands, each of which may send one frame if the allowance has room.
 

@@ -80,7 +80,7 @@ class Windows:
         return self._window(frequency, at_s, self._clock.search_guard_s(at_s, round_), 1, 0.0)
 
     def for_witnessing(self, duty: Witness, testimony: Testimony) -> list[Listen]:
-        """The relay's frame and then asks for it, and its next: there may be no step before that."""
+        """The relay's frame, then asks for it. Next round's too, which may come before any step."""
         voice, guard_s, relay = self._voice, self._narrow_s - YIELD_S, duty.of
         round_, period_s = int(voice.now_s // voice.round_s), 2 * duty.period * voice.half_tick_s
         attempts = (duty.ticks[-1] - relay.slot) // duty.period

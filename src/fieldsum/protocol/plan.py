@@ -140,7 +140,7 @@ class Part:
     """If it is a sensor that can be overheard from here."""
     children: tuple[Place, ...]
     grandchildren: Mapping[int, tuple[Grandchild, ...]]
-    """For each child, those of its own children that can be overheard, from here or by a witness."""
+    """For each child, those of its own children that this sensor or a witness can overhear."""
     duty: Witness | None
     """If it is a witness itself."""
     neighbours: tuple[Place, ...]
