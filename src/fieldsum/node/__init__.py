@@ -1,6 +1,8 @@
 """The sensor: the reference for its firmware. Begin with `sensor`.
 
-gathering, children    listening to those below, and telling them the news
+gathering, watch       listening to those below, and asking again
+children               who they are, and telling them the news
+witness                overhearing a relay of another trunk, in case its frame is lost
 load                   its reading, and the sums that it carries
 uplink, route          its parent, and finding another
 voice, allowance       what it sends and when, and how much it may

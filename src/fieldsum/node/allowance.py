@@ -22,15 +22,16 @@ ROUTINE: Final = 0.0
 VITAL: Final = 1.0
 """Sums sent again because they were asked for."""
 URGENT: Final = 0.92
-"""A knock, an ask for a heavy subtree, or a notice that a child cannot do without."""
+"""A knock, an ask for a heavy subtree, a witness's answer, or a notice that a child must have."""
 USEFUL: Final = 0.76
-"""An ack, any other notice, or an ask for a child that was silent last round too."""
+"""An ack, any other notice, a second knock, or an ask about a child that has fallen silent."""
 SPARE_COPY: Final = 0.6
 """A second copy of sums, sent unasked."""
 MINOR: Final = 0.5
-"""What a frame is worth: the share of the spare frames beyond which it is not sent."""
+"""An ask for a light child that was heard last round, or the second copy of a notice."""
 NEARLY_SPENT: Final = 0.6
-"""Past this share a parent has few asks left, and tells its children to send twice."""
+"""Past this share a parent has few asks left, and tells its children to send twice. See
+journal/witnesses.md."""
 
 SLACK: Final = 1
 """Frames never spent: a restart can bring one more routine frame into an hour than usual."""

@@ -8,10 +8,12 @@ tries depends on what is still missing (journal/asking-again.md):
     a few readings, elsewhere       up to three asks, while the allowance is ample
     `HEAVY` readings or more        six asks, then the grandchildren are asked; it holds its frame
     an absent child                 ever fewer asks, and the grandchildren are asked at once
+    a frame that came short         the heavy grandchild that it lacks is asked
+
+A heavy grandchild that is out of earshot has a witness, which is asked in its place.
 """
 
 from collections.abc import Mapping
-from dataclasses import dataclass
 from functools import partial
 from math import sqrt
 from typing import Final
@@ -19,14 +21,13 @@ from typing import Final
 from fieldsum.node.allowance import MINOR, URGENT, USEFUL
 from fieldsum.node.children import ABSENT, GONE, RARE_CALLS, Child, Children
 from fieldsum.node.voice import ACK, Voice
+from fieldsum.node.watch import HEAVY, Lookout, Watch, lookouts_below
 from fieldsum.protocol import frames
 from fieldsum.protocol.frames import Frame
 from fieldsum.protocol.hardware import Send
-from fieldsum.protocol.plan import Grandchild, Place, Witness
+from fieldsum.protocol.plan import Grandchild, Witness
 from fieldsum.protocol.sums import Section, decode_rolls
 
-HEAVY: Final = 4
-"""So many readings are worth every ask, and holding a frame for."""
 TRUNK: Final = 32
 """A sensor that carries so many is on a trunk, where batteries are shortest."""
 ASKED_AT: Final = (1, 2, 3, 5, 7, 9)
@@ -36,6 +37,7 @@ FEW_ASKS: Final = 3
 EXCUSED_ROUNDS: Final = 2
 """A trunk lets a child go unasked so many rounds running. See journal/levelling-the-trees.md."""
 LAST_ASKED_BY_SILENCE: Final = (9, 3, 1, 1, 1, 1, 1, 1)
+"""By how many rounds a child has been silent: the last retry at which it is still asked."""
 LONGEST_HOLD: Final = 4
 """In attempts. Longer holds pass from parent to parent until a whole branch is late."""
 
@@ -47,64 +49,6 @@ def sends_twice(weight: int, is_wanted: bool, parent_flags: int) -> bool:
     """
     is_spent = parent_flags & frames.MAROONED == frames.SPENT
     return (is_wanted and weight < TRUNK) or (is_spent and weight >= HEAVY)
-
-
-@dataclass(slots=True)
-class Lookout:
-    """How it stands with one grandchild."""
-
-    place: Place
-    is_audible: bool
-    witness: Witness | None
-    frame: Frame | None = None
-    weight: int = 0
-    asks: int = 0
-    asked_tick: int = 0
-    last_tick: int = 0
-    """Until when it, or its witness, will be asked."""
-    has_arrived: bool = False
-    """In the child's frame."""
-
-
-@dataclass(slots=True)
-class Watch:
-    """How it stands with one child."""
-
-    child: Child
-    grandchildren: list[Lookout]
-    copies: int
-    """How many it is expected to send unasked."""
-    last_attempt: int
-    awaited: int
-    """The readings that it usually brings, less any that it has brought."""
-    heard: bool = False
-    is_short: bool = False
-    """Its frame came without a heavy grandchild's sums."""
-    excused: bool = False
-
-    def missing(self) -> int:
-        return self.awaited - sum([g.weight for g in self.grandchildren if not g.has_arrived])
-
-    def lacks(self, grandchild: Lookout) -> bool:
-        """A grandchild that has left is soon not lacked, for the child then usually brings less."""
-        subtree = grandchild.place.subtree
-        is_missed = grandchild.frame is None and not grandchild.has_arrived
-        return is_missed and subtree >= HEAVY and self.missing() >= max(HEAVY, subtree // 2)
-
-    def worth_of_bridging(self) -> float:
-        """An absent child's children will soon knock, and frames must be left to answer them."""
-        return USEFUL if self.child.silent >= ABSENT else URGENT
-
-    def is_urgent(self) -> bool:
-        child = self.child
-        is_there = child.silent < ABSENT and not child.is_unproven()
-        return is_there and not self.heard and self.missing() >= HEAVY
-
-
-def _lookouts(child: Child, planned: tuple[Grandchild, ...], children: Children) -> list[Lookout]:
-    lookouts = [Lookout(each.place, each.is_audible, each.witness) for each in planned]
-    lookouts += [Lookout(place, True, None) for place in child.newcomers]
-    return [each for each in lookouts if each.place.node not in children.by_node]
 
 
 class Gathering:
@@ -128,7 +72,7 @@ class Gathering:
         self.watches: dict[int, Watch] = {}
         for child in children.by_node.values():
             planned = grandchildren.get(child.node, ())
-            lookouts = _lookouts(child, planned, children) if child.silent < GONE else []
+            lookouts = lookouts_below(child, planned, children) if child.silent < GONE else []
             unasked = max(copies, 1 + sends_twice(child.weight, is_wanted, voice.flags))
             last_attempt = min(attempts, unasked + self._last_asked(child)) - 1
             watch = Watch(child, lookouts, unasked, last_attempt, child.weight)

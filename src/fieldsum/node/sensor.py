@@ -20,11 +20,12 @@ from fieldsum.node.calls import Calls
 from fieldsum.node.children import usual_weight
 from fieldsum.node.clock import FRESH_S, Clock
 from fieldsum.node.flash import Flash
-from fieldsum.node.gathering import TRUNK, Gathering, Watch, sends_twice
+from fieldsum.node.gathering import TRUNK, Gathering, sends_twice
 from fieldsum.node.load import Load, take_reading
 from fieldsum.node.route import Route
 from fieldsum.node.search import Fix, Search
 from fieldsum.node.voice import END_OF_PHASE, Errand, Voice
+from fieldsum.node.watch import Watch
 from fieldsum.node.windows import Windows
 from fieldsum.node.witness import Testimony
 from fieldsum.protocol import frames

@@ -7,9 +7,10 @@ from typing import Final
 
 from fieldsum.node.children import ABSENT
 from fieldsum.node.clock import GUARD_S, RESIDUAL_PPM, WIDEST_GUARD_S, Clock
-from fieldsum.node.gathering import HEAVY, Gathering, Watch
+from fieldsum.node.gathering import Gathering
 from fieldsum.node.uplink import BASE_PATIENCE, Uplink
 from fieldsum.node.voice import Voice
+from fieldsum.node.watch import HEAVY, Watch
 from fieldsum.node.witness import Testimony
 from fieldsum.protocol import frames
 from fieldsum.protocol.hardware import PREAMBLE_S, Listen
@@ -18,6 +19,7 @@ from fieldsum.protocol.plan import WITNESS_ASKS, Part, Place, Witness
 UNSTEADY_ROUNDS: Final = 4
 """Windows for a child with no steady clock allow for up to so many rounds' drift."""
 HOPELESS_ASKS: Final = 2
+"""A sensor that has lost its way to a base listens for only so many asks a round."""
 YIELD_S: Final = 0.0001
 """A witness's windows open this much later, so that its own work holds the receiver in a clash."""
 
