@@ -11,9 +11,10 @@ The constants are chosen in journal/bounds-that-hold.md and journal/the-long-sil
 from collections.abc import Iterable
 from dataclasses import dataclass
 from functools import cached_property
-from typing import NamedTuple, Self
+from typing import Any, NamedTuple, Self
 
 import numpy as np
+from numpy.typing import NDArray
 from scipy.special import bdtrc
 
 from fieldsum.recovery.arrays import Flags, Floats, Ints
@@ -43,9 +44,11 @@ EXTRA_GAIN = 0.5
 """If so, they may all have moved this much more, or less, than their surroundings."""
 PICKED_SIGMAS = 1.7
 """The top share f of Gaussian errors average about this times (1 - f) standard deviations."""
-SPREADING_SPREADS, SPREADING_ROUNDS, SPARED_SHARE = 2.1, 5, 0.5
-"""How far a spreading silence may have moved, for how long its first losses count, and how many
-surprised sensors may still be heard for each that was lost."""
+SPREADING_SPREADS = 2.1
+"""How far the sensors of a spreading silence may all have moved."""
+CREEPING_STEPS, SPREADING_ROUNDS, SPARED_SHARE = 3, 5, 0.5
+"""A silence spreads if it grew in this many rounds. It also does if it grows within this many
+rounds of a surprise, and fewer surprised sensors than this are heard for each that is silent."""
 LEAST_STRUCK_SHARE, ALARM_ROUNDS = 0.05, 2
 ALARM_FROM, ALARM_FULL = 1.5, 2.5
 """How unlikely, in powers of ten, it must be that chance put so many losses after a surprise."""
@@ -93,12 +96,17 @@ class Fears:
         return np.asarray(np.interp(self.silence.rounds, LOST_ROUNDS, [0, 1]))
 
     @cached_property
+    def _struck(self) -> Flags:
+        """Silent, and lost just after a surprise or near a sensor that was."""
+        struck = self.silence.struck.copy()
+        struck[self.omens.near] = True
+        return struck & (self.silence.rounds > 0)
+
+    @cached_property
     def least_sigma(self) -> Floats:
         """Errors that are each sensor's own."""
         silence, feared = self.silence, feared_spread(self.probes.scale, self.spread)
-        struck = silence.struck.copy()
-        struck[self.omens.near] = True
-        unknown = feared * np.maximum(LONE_SPREADS * self._lost, struck & (silence.rounds > 0))
+        unknown = feared * np.maximum(LONE_SPREADS * self._lost, self._struck)
         return np.asarray(np.maximum(LONE_GAIN * np.abs(silence.moved), unknown))
 
     def drift(self, belief: Belief, remote: Floats) -> Floats:
@@ -121,22 +129,26 @@ class Fears:
         return np.asarray(forgotten + drowned + np.maximum(hole * HOLE_GAIN * moved, unseen))
 
     def _spreading(self) -> Floats:
-        """From 0 to 1, at a silence that began with a surprise and has grown again in this round.
+        """From 0 to 1, at a silence that began with a surprise and has grown since.
 
-        This is a breach before the alarm can know it, unless those that were heard were surprised
-        too. Then it is more likely a storm's front, at which a link happened to fail.
+        A failed link silences its sensors all at once, and a breach one after another. Two steps
+        are enough only if those still heard were not surprised too, as they are by a storm's front.
         """
         rounds, struck = self.silence.rounds, self.silence.struck
+        onsets = self._gathered((rounds > 1) << rounds.clip(max=62).astype(np.int64))
+        crept = (np.bitwise_count(onsets) >= CREEPING_STEPS) & self._gathered(self._struck)
         lately = struck & (rounds > 0) & (rounds < SPREADING_ROUNDS)
         spared = (struck & (rounds == 0)).sum() / max(lately.sum(), 1)
-        growing = self._silent_around(lately & (rounds > 1)) & (rounds == 1)
-        return np.asarray(max(0, 1 - spared / SPARED_SHARE) * self._silent_around(growing))
+        growing = self._gathered(self._gathered(lately & (rounds > 1)) & (rounds == 1))
+        return np.asarray(np.maximum(crept, growing * (1 - spared / SPARED_SHARE)))
 
-    def _silent_around(self, some: Flags) -> Flags:
-        """The silent neighbours of `some`, and theirs."""
+    def _gathered(self, bits: NDArray[Any]) -> NDArray[Any]:
+        """For each silent sensor, the bits of its silent neighbours and of theirs, together."""
+        silent = np.flatnonzero(self.silence.rounds)
         for _ in range(2):
-            some = some[self.probes.nearest].any(axis=1) & (self.silence.rounds > 0)
-        return some
+            bits, around = np.zeros_like(bits), bits[self.probes.nearest[silent]]
+            bits[silent] = np.bitwise_or.reduce(around, axis=1)
+        return bits
 
     def _seem_picked(self, level: Floats) -> float:
         """From 0 to 1. A lost frame is blind to what it held, but a flood takes the highest."""
