@@ -55,6 +55,13 @@ found that an outage of 3.6 rounds ordered a move and recalled it in flight, and
 site heard for ten rounds. The engine now waits 7 rounds, about what a move and its return cost, and
 then stays at least 12.
 
+A base can also be slow. In the fault test's [run M](chaos.md#every-run) both bases fell over 7 rounds behind the
+clock, though each went on closing a round every round or two. The engine took them for lost, and sent each area to
+the other's base, which left a quarter of the site heard for three rounds. The 7 rounds are now counted from when the
+base's last closing *came*. An area that has moved is still recalled only once its base has caught up. The price is
+that a base which stays far behind keeps its area, whose answers then come only as revisions. Asking whether the
+host is on time would be finer, but an area's engine hears nothing of its host until it moves.
+
 A base that lived but heard nothing kept closing empty rounds, so its area never moved. The engine
 could have counted readings instead, but could not then tell when to move back. Now a base that hears
 no frame at all, even one meant for another, does not close the round. With one base jammed for good,

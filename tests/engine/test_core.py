@@ -268,6 +268,20 @@ def test_an_area_whose_base_stays_silent_is_ordered_to_its_refuge_and_served_fro
     assert story.answers("east", round_)[0].status != "refused"
 
 
+def test_a_base_that_falls_far_behind_keeps_its_area_for_as_long_as_it_closes_rounds(story):
+    story.play(range(2))
+    story.play(range(2, 5), story.west)
+    for behind, round_ in enumerate([5, 8], start=2):
+        story.deliver(behind, story.east)
+        story.play(range(round_, round_ + 3), story.west)
+    story.play([11, 12], story.west)
+    assert 12 - behind > SILENT_ROUNDS
+    assert not story.engine.orders(story.east).in_refuge
+
+    story.play(range(13, 9 + SILENT_ROUNDS), story.west)
+    assert story.engine.orders(story.east).in_refuge
+
+
 def test_the_record_holds_each_sum_once_and_every_contributor_is_in_one(story, tmp_path):
     story.play(range(2))
     story.play([2], story.west)

@@ -78,6 +78,8 @@ class Situation:
     """The channels of which too few readings have lately been getting through."""
     strange: Collection[int] = ()
     """The branches that follow a recipe of which the engine has no record, as after a restore."""
+    late_closing_round: int = -1
+    """When the base last closed a round that had been given up on. It is then slow, not lost."""
 
 
 def straining_bound(query: Query, cells: int) -> float:
@@ -88,7 +90,8 @@ def steer(site: Site, plan: Plan, orders: Orders, situation: Situation) -> Order
     """The orders for the coming rounds: the very same object, if nothing need change."""
     now, refuge = situation.round, plan.refuge(orders.area)
     is_moving = orders.in_refuge and now < orders.moved_round + STAY_ROUNDS
-    is_lost = now - situation.base_heard_round >= SILENT_ROUNDS
+    is_only_late = not orders.in_refuge and now - situation.late_closing_round < SILENT_ROUNDS
+    is_lost = now - situation.base_heard_round >= SILENT_ROUNDS and not is_only_late
     in_refuge = refuge is not None and (is_lost or is_moving)
     tree = refuge if refuge and in_refuge else plan.home(orders.area)
     kept = [recipe for recipe in orders.recipes if now < recipe.until_round + MAX_AGE]

@@ -65,6 +65,7 @@ class Rounds:
         self._verdicts: dict[str, tuple[int, bool]] = {}
         """For each query, the last round answered, and whether it was strained."""
         self._steer_s = math.inf
+        self._late_closing_round = -1
         self._backlog: dict[int, int] = {}
         """Closed rounds in which more has since been heard, and by which base."""
         self._gained: set[int] = set()
@@ -75,9 +76,12 @@ class Rounds:
     def deliver(self, delivery: Delivery) -> None:
         if delivery.round < self.next_round - self._catalog.backlog_rounds:
             return
-        is_late = delivery.round < self.next_round and not delivery.closes_round
-        if self._ledger.add(delivery) and is_late:
+        if not self._ledger.add(delivery) or delivery.round >= self.next_round:
+            return
+        if not delivery.closes_round:
             self._backlog[delivery.round] = delivery.base
+        elif delivery.base == self._area:
+            self._late_closing_round = self.next_round
 
     def obey(self, orders: Orders) -> None:
         self._orders = orders
@@ -166,6 +170,7 @@ class Rounds:
         situation = Situation(
             round=round_,
             base_heard_round=self._ledger.closed_round.get(self._area, -1),
+            late_closing_round=self._late_closing_round,
             queries=queries,
             strained={name for name, (_, is_strained) in self._verdicts.items() if is_strained},
             field={channel.name: view.field(channel.name) for channel in self._site.channels},
@@ -263,6 +268,7 @@ class Rounds:
     def dump(self) -> bytes:
         head = {
             "next_round": self.next_round,
+            "late_closing_round": self._late_closing_round,
             "known_queries": sorted(self._known_queries),
             "verdicts": self._verdicts,
             "backlog": list(self._backlog.items()),
@@ -277,6 +283,7 @@ class Rounds:
         self._attendance.load(attendance)
         self.model.load(model)
         self.next_round = head["next_round"]
+        self._late_closing_round = head["late_closing_round"]
         self._known_queries = set(head["known_queries"])
         self._verdicts = {name: tuple(verdict) for name, verdict in head["verdicts"].items()}
         self._backlog, self._gained = dict(head["backlog"]), set(head["gained"])
