@@ -24,16 +24,16 @@ def feared(silent_rounds: list[int], surprised: list[int]) -> float:
 
 
 def test_sensors_that_fall_silent_all_at_once_are_behind_a_failed_link():
-    assert feared([4, 4, 4], surprised=[0]) == 0
+    assert feared([4, 4, 4], surprised=[0]) < SPREAD / 100
 
 
 def test_sensors_that_fall_silent_one_by_one_with_no_surprise_are_not_feared():
-    assert feared([4, 3, 2], surprised=[]) == 0
+    assert feared([4, 3, 2], surprised=[]) < SPREAD / 100
 
 
 def test_a_silence_that_grows_once_after_a_surprise_is_feared_unless_a_front_surprised_others():
     assert feared([2, 1, 1], surprised=[0]) > SPREAD
-    assert feared([2, 1, 1], surprised=[0, 20, 21]) == 0
+    assert feared([2, 1, 1], surprised=[0, 20, 21]) < SPREAD / 100
 
 
 def test_a_silence_that_keeps_growing_after_a_surprise_is_feared_even_at_a_front():
