@@ -18,7 +18,7 @@ The radio leaves subtrees silent for hours, and on a dry day their true error wa
 lost 15 of 132 maps that way. With 48 rounds in place of 12, `faults` still lost 67, and in a
 2,000-round run the dead kept answers degraded for days after each storm. What tells a flood from a bad link is that the flood *picks*: those it
 silences stood above their neighbours. That is now tested in each round (`Fears._seem_picked`), and the
-clock alone takes three days (`FORGOTTEN_ROUNDS`). With this and the next change, `faults` lost 23 maps on
+clock alone took three days (`FORGOTTEN_ROUNDS`; [it is feared again now](the-long-silent.md#a-second-look)). With this and the next change, `faults` lost 23 maps on
 the same sums.
 
 **Unseen weather that stayed.** While a base was down, doubt about the weather piled up in the filter,

@@ -34,14 +34,50 @@ Over the 60 worlds, `ok` answers out of their region's bound fell from 422 to 34
 more than was asked from 206 to 175. Degraded answers out of bound fell from 583 to 353. Useful answers
 fell from 67.9% to 67.0%, since these worlds are mostly holes.
 
-## Not mended
+Five of the 60 still broke the region's bound, and we wrote that down as a limit: only a bound that grows
+with time could cover ground that changes under the dead, and [that had been tried](bounds-that-hold.md).
 
-Five of the 60 still break the region's bound, where seven did.
+## A second look
 
-- **Three give no sign, or next to none:** only the dead are soaked; a cloudburst on a dead patch; gauges
-  that drown before their first high reading. Only a bound that grows quickly with time would cover
-  them, and [that was tried](bounds-that-hold.md): it degrades every map behind a dead relay.
-- **A breach** takes some rounds to be recognised. In the worst two hours 86% of `ok` answers held.
-- **A log-normal channel,** in its first four rounds, when one huge reading has never been heard.
-  The cases in which it broke the contributors' bound no longer do, but nothing was aimed at them, and
-  the network had changed too. Take that as luck. [It was](a-long-tail.md).
+It had been tried on a network that left subtrees silent for hours. Repairs are now quicker, and an `ok`
+answer about ground that nobody has heard for two hours is a guess. So we drew 42 worlds of dead patches,
+cloudbursts and breaches, and ran recovery alone on them. Each row adds to those above that were kept.
+
+| | broken, of 42 | price on the reference workloads | kept |
+| --- | --- | --- | --- |
+| at 535a647 | 22 | | |
+| a patch silent for 5 to 9 rounds may have moved by 3.5 spreads | 9 | up to 8 maps of 132 on `faults` | from 7 to 11 rounds, for two thirds of the price |
+| a lone lost sensor has a sigma of 0.7 spreads; a flat field's spread counts as 5% of the range | 6 | none seen | yes |
+| a sensor lost just after a surprise has a sigma of one spread | 4 | none seen | yes |
+| the alarm of one channel is heard by the others | 2 | none seen | yes |
+| so is where the surprises were, and their neighbours are feared too | 0 | none seen | yes |
+| instead of fearing patches, a sigma of 1.2 for each lost sensor | 15 | none seen | no |
+
+Sharing was the find. Soil probes stand four times as thick as gauges, and saw a breach two to five
+rounds before them. We also found two plain bugs. A relay that rests its probe was taken as vouched
+for, since it was alive, and stayed 7 wrong with a sigma of 1.8. And a revision forgot the least sigma.
+
+New draws then kept finding breaches, in their first two rounds or in a storm that hid the alarm.
+
+| for a breach | the failing draws | maps useful at 60,000 sensors, on two seeds | kept |
+| --- | --- | --- | --- |
+| as above | 2 of 30 | .83, .92 | |
+| all near a surprise may have moved by a spread | mended the one tried | .75, .71 | no |
+| fear any such silence that grows | 0 | .50, .75 | no |
+| **the same, unless those still heard were surprised too** | 0; then 3 in new draws | .79, .92 | yes |
+| all the lost may lean by half a spread | the same 3 | counts on `faults` fell by up to 4 points | no |
+| **fear one that has grown in three rounds, whoever was surprised** | 0 | .79, .92 | yes |
+
+On 100 worlds drawn after all this, whole replays broke a bound in 47 at 535a647 and in 2 at bd16cd6. Their
+useful answers fell from .50 to .40, which is the honest figure for sites that are full of holes.
+
+**The price** on six recorded days of `faults` was 0 to 7 maps of 132. At 60,000 sensors one seed lost 4 maps of 24,
+three of them to 23 sensors that stayed silent for over eight rounds with no fault. A dead patch now
+degrades what covers it until its sensors are replaced.
+
+## What no bound can know
+
+Both remaining worlds failed for one round, in which eight overlapping boxes missed together. In one it
+was the second round of a breach. In the other, a patch that had been dead for nine rounds was soaked.
+A change that touches only sensors that have lately fallen silent looks exactly like a lost frame.
+To cover it, every lost frame would have to count as a flood.

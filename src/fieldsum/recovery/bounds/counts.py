@@ -20,6 +20,8 @@ STRAY_CHANCE, STRAY_SIGMAS = 0.02, 3.0
 """Now and then a reading is this much further from its estimate than is usual."""
 NARROWER, WIDER = 0.5, 1.5
 """A tail may be this much shorter or longer than believed: wet soil saturates, for one."""
+NARROWER_IF_HEARD = 0.02
+"""A block that failed its check is given a vast doubt, which says nothing of its true scatter."""
 _SURE = 1e-9
 
 
@@ -33,6 +35,7 @@ class Marginals(NamedTuple):
     spike_chance: Floats
     spike_sigma: Floats
     presence: Floats
+    narrower: Floats
 
     @classmethod
     def of(cls, estimate: Estimate, sensors: Ints, confidence: float) -> Self:
@@ -47,12 +50,13 @@ class Marginals(NamedTuple):
             estimate.spikes.chance * ~estimate.heard[sensors],
             sigma + estimate.spikes.sigma,
             estimate.presence[sensors],
+            np.where(estimate.heard[sensors], NARROWER_IF_HEARD, NARROWER),
         )
 
     def chances(self, edge: float) -> Floats:
         """Of being over `edge`, in three rows: all swayed down, as estimated, all swayed up."""
         gap = self.mean - edge
-        ends = gap / NARROWER, gap / WIDER
+        ends = gap / self.narrower, gap / WIDER
         over = np.array([np.minimum(*ends) - self.sway, gap, np.maximum(*ends) + self.sway])
         chance = (1 - STRAY_CHANCE) * ndtr(over / self.sigma)
         chance += STRAY_CHANCE * ndtr(over / (STRAY_SIGMAS * self.sigma))
