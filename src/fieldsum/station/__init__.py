@@ -1,1 +1,6 @@
-"""The base: its radio side (`core`), its disk (`journal`, `kit`), and the `process` of both."""
+"""The base.
+
+core, salvage    its radio side
+journal, kit     its disk
+process          the two together, and the backhaul
+"""
