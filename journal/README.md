@@ -20,6 +20,7 @@ and are not in this repository. `fieldsum example` writes worlds of our own in t
 - [Keeping time](keeping-time.md): clocks set by frames that are heard anyway, and finding the time after a restart.
 - [Calling for the time, and the fifth promise after a restart](calling-for-the-time.md): how sensors that are lost together recover together.
 - [Repairing routes](repairing-routes.md): a new parent when a relay dies, and a new tree when a base does.
+- [Witnesses: a second way past the hops nearest a base](witnesses.md)
 - [Where the charge goes](where-the-charge-goes.md): the busiest sensor's bill, and each bottleneck in turn.
 
 ## The plan

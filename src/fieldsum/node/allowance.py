@@ -29,7 +29,7 @@ SPARE_COPY: Final = 0.6
 """A second copy of sums, sent unasked."""
 MINOR: Final = 0.5
 """An ask for a light child that was heard last round, or the second copy of a notice."""
-NEARLY_SPENT: Final = 0.6
+NEARLY_SPENT: Final = 0.84
 """Past this share a parent has few asks left, and tells its children to send twice. See
 journal/witnesses.md."""
 

@@ -35,13 +35,21 @@ class Route:
         return self.uplink.slot != self.part.place.slot
 
     def hunt(self, can_find_doors: bool) -> None:
-        """Knock at some doors late in this round, if a new parent is needed."""
+        """Knock at some doors late in this round, if a new parent or a new slot is needed."""
         self.reply_ticks = []
-        if not (can_find_doors and self.uplink.is_hunting()):
+        uplink, own = self.uplink, self.part.place
+        if not can_find_doors:
             return
-        own, earliest_slot = self.part.place, self.children.earliest_slot()
-        knock = Knock(self._voice.move, own.frequency, self.uplink.slot, earliest_slot, own.door)
-        for place in self.uplink.doors_to_try(earliest_slot):
+        if uplink.is_hunting():
+            slot, doors = uplink.slot, uplink.doors_to_try(self.children.earliest_slot())
+        elif uplink.pleads_for_a_slot():
+            slot, doors = uplink.slot - 1, [uplink.parent]
+        else:
+            return
+        knock = Knock(
+            self._voice.move, own.frequency, slot, self.children.earliest_slot(), own.door
+        )
+        for place in doors:
             # A base always listens, so any moment just before our own door will do.
             host = place or own._replace(node=self.part.tree.base, door=own.door - 2)
             errand = partial(self._knock, host.node, host.frequency, knock)
@@ -113,7 +121,7 @@ class Route:
         self.children = Children(self._voice, children, part.tree.period, part.place.slot)
 
     def _knock(self, node: int, frequency: int, knock: Knock, moment: Moment) -> Send | None:
-        if not self.uplink.is_hunting():
+        if not (self.uplink.is_hunting() or self.uplink.is_in_the_way()):
             return None
         worth = USEFUL if is_second_opening(moment) else URGENT
         return self._voice.say_at(moment, frames.KNOCK, node, frequency, worth, knock.encode())

@@ -41,6 +41,8 @@ TIRED_EVERY, WEARY_HUNTS, WEARY_EVERY = 4, 48, 16
 NEIGHBOUR_SKIP_ROUNDS: Final = 32
 """Its turns among its neighbours slip by one this often, so that the widest windows, which also
 come in turn, do not always fall to the same ones."""
+MAX_PLEAS: Final = 4
+"""Rounds in which it asks to be moved out of another sensor's slot."""
 MAX_RETURNS: Final = 2
 RETURNS_ROUNDS: Final = 1000
 """How often, in how long, a child goes back to a planned parent that keeps failing it."""
@@ -49,7 +51,7 @@ RETURNS_ROUNDS: Final = 1000
 class Uplink:
     def __init__(self, part: Part) -> None:
         self._part = part
-        self.misses = self._snubs = self._hunts = self._knocks = 0
+        self.misses = self._snubs = self._hunts = self._knocks = self._pleas = 0
         self._is_marooned = self._is_bridged = False
         self.weight = part.place.subtree
         """How many readings it usually sends."""
@@ -79,6 +81,15 @@ class Uplink:
             self.misses >= (patience if self.parent else BASE_PATIENCE) or self._snubs >= SNUBS
         )
         return failing or self.parent_flags & frames.MAROONED == frames.MAROONED
+
+    def is_in_the_way(self) -> bool:
+        """An adopter keeps its slot clear of those that it hears, but cannot hear them all."""
+        return self.slot in self._part.rival_slots
+
+    def pleads_for_a_slot(self) -> bool:
+        """Whether to ask the parent for an earlier one this round. There may be none to give."""
+        self._pleas = self._pleas + 1 if self.is_in_the_way() else 0
+        return 0 < self._pleas <= MAX_PLEAS
 
     def flags(self, is_spent: bool) -> int:
         """What this sensor's frames tell its children."""

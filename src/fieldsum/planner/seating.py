@@ -46,6 +46,15 @@ class Seating:
         self._duties = {witness.node: witness for witness in self._witnesses.values()}
 
     @cached_property
+    def _awaited(self) -> dict[tuple[int, int], list[int]]:
+        """By a parent and a frequency, the slots of its children."""
+        awaited, layout = defaultdict(list), self._layout
+        parents = layout.shape.parents(layout.tree.base).tolist()
+        for parent, place in zip(parents, self._places, strict=True):
+            awaited[parent, place.frequency].append(place.slot)
+        return awaited
+
+    @cached_property
     def _completes(self) -> dict[int, set[tuple[int, int, int]]]:
         """By row, the (branch, channel, zone) that lie wholly within its subtree."""
         completes, layout = defaultdict(set), self._layout
@@ -91,6 +100,10 @@ class Seating:
             duty=self._duties.get(node),
             neighbours=tuple(self._places[other] for other in near[:MAX_NEIGHBOURS]),
             landmarks=tuple(sorted(audible, key=lambda other: other.frequency != busiest)),
+            rival_slots=frozenset(
+                slot for n in heard for slot in self._awaited.get((n, place.frequency), ())
+            )
+            - {place.slot},
             hears_base=above == BASE or tree.base in good,
             zones=tuple(zones[place.seat] for zones in branch.zones),
             completes=frozenset(self._completes.get(row, ())),

@@ -20,10 +20,10 @@ DEAF = 0.3
 """A link serves for overhearing unless it loses this share of what a good one would carry."""
 DEAFEST_WITNESS = 0.9
 """Summed over its three links: from the relay, and to and from the grandparent."""
-DEAREST_WEIGHT = 2.0
+DEAREST_WEIGHT = 4.0
 """What a witness's spending counts for, as a share of the dearest sensor's, beside its deafness."""
-BASE_ASKS_FIRST = 2
-"""A base asks its own child so often before it troubles a witness. A sensor asks once."""
+SENSOR_ASKS_FIRST, BASE_ASKS_FIRST = 2, 3
+"""How often a grandparent asks its own child before it troubles a witness."""
 
 
 def appoint_witnesses(layout: Layout, links: Links, round_mc: Floats) -> Layout:
@@ -70,7 +70,7 @@ def _slot_to_ask(layout: Layout, row: int, witness: int) -> int | None:
     if asker == BASE:
         first = int(layout.slot[parent]) + BASE_ASKS_FIRST * tree.base_period + 1
     else:
-        first = int(layout.slot[parent]) + tree.period + 1
+        first = int(layout.slot[parent]) + SENSOR_ASKS_FIRST * tree.period + 1
         busy |= _likely_ticks(layout, asker)
     span = (WITNESS_ASKS - 1) * tree.period
     for slot in range(first, min(first + tree.period, tree.closing - span)):

@@ -29,7 +29,7 @@ MAX_CHILDREN = 3
 """A plan gives a sensor two children where it can, which leaves room to adopt one."""
 WORTH_OVERHEARING: Final = 16
 """A relay of so many sensors is given a witness if need be, and is found again after a repair."""
-WITNESS_ASKS: Final = 4
+WITNESS_ASKS: Final = 3
 """The ticks in which a witness can be asked. It pays for a window in each. See
 journal/witnesses.md."""
 
@@ -147,6 +147,8 @@ class Part:
     """Sensors of this tree that could stand in as its parent, best first."""
     landmarks: tuple[Place, ...]
     """All that it can hear. The first is on the likeliest frequency for finding the time."""
+    rival_slots: frozenset[int]
+    """Those in which it would drown a frame that some sensor near it is listening for."""
     hears_base: bool
     zones: tuple[Zone | None, ...]
     """By channel. None where it has no such probe."""
