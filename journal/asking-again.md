@@ -63,7 +63,8 @@ At 84% no count is ever ok. So where the survey says that the usual link loses o
 rounds are so long that an hour holds few, the plan has every sensor send twice.
 
 Links also wear thin during a day of faults, as repairs leave heavy subtrees on links that no one
-overhears. A heavy repaired link therefore sends twice. And if a channel's coverage has been
+overhears. A heavy repaired link at first sent twice ([no longer](witnesses.md)).
+And if a channel's coverage has been
 under a query's limit in four rounds of seven, the engine orders the area to sample every probe, and
 all but its trunks to send twice, for 96 rounds. That made counts a few points more useful on
 `faults` ([the allowance](the-allowance.md)).

@@ -75,9 +75,13 @@ adopter's dozen stand-in parents changed nothing on six seeds: that list favours
 rival was not on it. Keeping it clear of all that the adopter hears gave 84%, and left four other
 seeds as they were.
 
+The adopter cannot hear every rival, though. So each sensor is installed with the slots in which it
+would drown a frame that a neighbour awaits, and if it is given one, it knocks again for an earlier.
+At the end of 17 runs with faults, two such collisions stood without this, and none with it.
+
 ## Not solved
 
 - A base that hears a little, but not enough, keeps its area.
-- A moved slot can still collide with one that the adopter cannot hear, and then does so for good.
+- Two slots that have both been moved can still collide, as can one that has nowhere earlier to go.
 - Each area has one refuge, and a host takes one guest at a time.
 - Repairs accumulate. Nothing replans a whole tree by radio, or balances it by remaining charge.

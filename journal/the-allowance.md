@@ -29,8 +29,8 @@ We chose the one that can be proved, and it cost us a target. On `faults`, a cou
 | the fourth row, but with an allowance of 24 (dropped) | -, -, **.91, .90** |
 
 Runs of nearly the same code differ by 0.04, so only the last row is clearly over. Its worst ratios
-were 3.00 and 2.88. A promise outranks a target, so **the count target on `faults` is missed** on
-most seeds; the README has the final figures.
+were 3.00 and 2.88. A promise outranks a target, so **the count target on `faults` was missed** on
+most seeds, until [witnesses](witnesses.md) found a way round that needs few messages.
 
 We could have had a provable 21 by making every sensor send a seventh frame each hour. Its real
 purpose would be to raise the median, so we did not.
