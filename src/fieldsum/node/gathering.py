@@ -77,13 +77,7 @@ class Gathering:
             last_attempt = min(attempts, unasked + self._last_asked(child)) - 1
             watch = Watch(child, lookouts, unasked, last_attempt, child.weight)
             self.watches[child.node] = watch
-            self._plan_ask(watch, unasked)
-            for grandchild in () if child.is_unproven() else lookouts:
-                if witness := grandchild.witness:
-                    grandchild.last_tick = witness.ticks[-1]
-                    self._plan_witness_ask(watch, grandchild, witness, witness.slot)
-                elif child.silent >= ABSENT:
-                    self._plan_grandchild_ask(watch, grandchild, copies)
+            self._plan_first_asks(watch)
 
     def hear(self, watch: Watch, sections: list[Section], acks: int) -> None:
         fresh = [section for section in sections if section.round == self.round]
@@ -109,14 +103,14 @@ class Gathering:
             # It has another parent: or, if it has only just been adopted, has yet to hear so.
             if child.node == frame.sender and not (child.is_unproven() and child.silent < ABSENT):
                 child.silent = max(child.silent, GONE)
-                watch.last_attempt, watch.grandchildren = 0, []
+                watch.give_up()
                 self._voice.cancel(frames.ASK, child.node)
             for grandchild in watch.grandchildren:
                 if grandchild.place.node == frame.sender and frame.to == child.node & 255:
                     if child.silent > ABSENT and not frame.flags & frames.ADRIFT:
                         # The child thrives elsewhere. Sums that went both ways would clash above.
                         self.stop_asking(watch)
-                        watch.last_attempt, watch.grandchildren = 0, []
+                        watch.give_up()
                         break
                     sections = decode_rolls(frame.body, frame.round)
                     grandchild.frame, grandchild.weight = frame, sum([s.weight for s in sections])
@@ -155,6 +149,17 @@ class Gathering:
             return LAST_ASKED_BY_SILENCE[child.silent]
         return int(child.silent % RARE_CALLS == 0)
 
+    def _plan_first_asks(self, watch: Watch) -> None:
+        self._plan_ask(watch, watch.copies)
+        if watch.child.is_unproven():
+            return
+        for grandchild in watch.grandchildren:
+            if witness := grandchild.witness:
+                grandchild.last_tick = witness.ticks[-1]
+                self._plan_witness_ask(watch, grandchild, witness, witness.slot)
+            elif watch.child.silent >= ABSENT:
+                self._plan_grandchild_ask(watch, grandchild, self.copies)
+
     def _plan_ask(self, watch: Watch, attempt: int) -> None:
         if attempt <= watch.last_attempt:
             at_s = self._attempt_s(watch.child.slot, attempt)
@@ -174,6 +179,7 @@ class Gathering:
             return None
         if is_urgent or (nth < FEW_ASKS and not (child.silent and self._is_trunk)):
             self._plan_ask(watch, attempt + 1)
+        # The grandchildren are tried from the second ask, or the first if it was silent last round.
         if is_urgent and nth == 2 - child.silent:
             for grandchild in watch.grandchildren:
                 self._ask_grandchild_next(watch, grandchild)
@@ -219,9 +225,9 @@ class Gathering:
         grandchild.asks += is_ours
         self._plan_grandchild_ask(watch, grandchild, attempt + 1)
         worth = watch.worth_of_bridging() if place.subtree >= HEAVY else MINOR
-        return (
-            self._say(place.node, place.frequency, place.slot, attempt, worth) if is_ours else None
-        )
+        if not is_ours:
+            return None
+        return self._say(place.node, place.frequency, place.slot, attempt, worth)
 
     def _plan_ack(self, child: Child, attempt: int, acks: int) -> None:
         def ack() -> Send | None:

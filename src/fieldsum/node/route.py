@@ -19,6 +19,7 @@ class Route:
     def __init__(self, voice: Voice, parts: tuple[Part, ...]) -> None:
         self._voice, self._parts = voice, parts
         self.reply_ticks: list[int] = []
+        """When its knocks of this round may be answered."""
         self._take(parts[0])
 
     @property
@@ -117,6 +118,7 @@ class Route:
         self.part, self.uplink = part, Uplink(part)
         heavy = (place for place in part.landmarks if place.subtree >= WORTH_OVERHEARING)
         self._relays = sorted(heavy, key=lambda place: -place.subtree)
+        """Those that it can hear. Heaviest first, so each comes before all that are under it."""
         children = [Child.planned_at(place) for place in part.children]
         self.children = Children(self._voice, children, part.tree.period, part.place.slot)
 

@@ -201,9 +201,7 @@ class Sensor:
         if not ask.flags & frames.HEARD:
             resend = partial(self._voice.say, frame, self._route.part.place.frequency, VITAL)
             self._voice.schedule(frames.SUMS, self._kit.node, reply_s, resend)
-        elif ask.sender == uplink.parent_node or (
-            uplink.grandparent and ask.sender == uplink.grandparent.node
-        ):
+        elif uplink.is_above(ask.sender):
             self._load.arrived()
             self._end_confirmed(heard=True)
 
@@ -254,19 +252,9 @@ class Sensor:
             self._testimony.overhear(duty, frame)
         if frame.round != self._round:
             return
-        if sender == uplink.parent_node:
-            if frame.flags & frames.FIRST:
-                self._set_clock(frame, started_s, uplink.parent_slot)
-        else:
-            for place in (uplink.grandparent, self._timekeeper):
-                if place and place.node == sender:
-                    if frame.is_in_slot() and decode_rolls(frame.body, frame.round)[0].holds(place):
-                        self._set_clock(frame, started_s, place.slot)
-                    break
+        self._take_time_from(frame, started_s)
         if gathering is None:
-            if sender == uplink.parent_node or (
-                uplink.grandparent and sender == uplink.grandparent.node
-            ):
+            if uplink.is_above(sender):
                 self._overhear_above(frame)
         elif frame.to != self._kit.node & 255:
             gathering.overhear(frame)
@@ -298,6 +286,19 @@ class Sensor:
             gathering.stop_asking(watch)
         self._gather(self._round)
         self._flash.save_route()
+
+    def _take_time_from(self, sums: Frame, started_s: float) -> None:
+        """Sums state no time, but a first attempt starts in its sender's slot."""
+        uplink = self._route.uplink
+        if sums.sender == uplink.parent_node:
+            if sums.flags & frames.FIRST:
+                self._set_clock(sums, started_s, uplink.parent_slot)
+            return
+        for place in (uplink.grandparent, self._timekeeper):
+            if place and place.node == sums.sender:
+                if sums.is_in_slot() and decode_rolls(sums.body, sums.round)[0].holds(place):
+                    self._set_clock(sums, started_s, place.slot)
+                return
 
     def _set_clock(self, sums: Frame, started_s: float, slot: int) -> None:
         sent_s = self._voice.sums_time_s(self._round, slot)

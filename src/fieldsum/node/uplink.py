@@ -82,6 +82,11 @@ class Uplink:
         )
         return failing or self.parent_flags & frames.MAROONED == frames.MAROONED
 
+    def is_above(self, node: int) -> bool:
+        """Whether that is its parent or its grandparent, who alone can say that its sums came."""
+        grandparent = self.grandparent
+        return node == self.parent_node or (grandparent is not None and node == grandparent.node)
+
     def is_in_the_way(self) -> bool:
         """An adopter keeps its slot clear of those that it hears, but cannot hear them all."""
         return self.slot in self._part.rival_slots

@@ -21,6 +21,7 @@ class Lookout:
     witness: Witness | None
     frame: Frame | None = None
     weight: int = 0
+    """The readings in that frame."""
     asks: int = 0
     asked_tick: int = 0
     """When its witness was last asked."""
@@ -46,7 +47,12 @@ class Watch:
     """Its frame came without a heavy grandchild's sums."""
     excused: bool = False
 
+    def give_up(self) -> None:
+        """Listen no further this round, for the child or for those below it."""
+        self.last_attempt, self.grandchildren = 0, []
+
     def missing(self) -> int:
+        """The readings still awaited, less those that were overheard from its children."""
         return self.awaited - sum([g.weight for g in self.grandchildren if not g.has_arrived])
 
     def lacks(self, grandchild: Lookout) -> bool:
@@ -68,6 +74,7 @@ class Watch:
 def lookouts_below(
     child: Child, planned: tuple[Grandchild, ...], children: Children
 ) -> list[Lookout]:
+    """Its planned children and its newcomers, but not any that we have adopted ourselves."""
     lookouts = [Lookout(each.place, each.is_audible, each.witness) for each in planned]
     lookouts += [Lookout(place, True, None) for place in child.newcomers]
     return [each for each in lookouts if each.place.node not in children.by_node]

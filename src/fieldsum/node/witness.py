@@ -1,4 +1,4 @@
-"""Overhearing another trunk's relay, for a grandparent that cannot (journal/witnesses.md).
+"""Overhearing a heavy relay, for its grandparent that cannot (journal/witnesses.md).
 
 This runs beside the sensor's own round, which may end before the relay's begins.
 """
@@ -15,6 +15,8 @@ from fieldsum.protocol.plan import Witness
 
 
 class Testimony:
+    """The relay's last frame, kept to be repeated under the relay's own name and key."""
+
     def __init__(self, voice: Voice, keys: Mapping[int, bytes]) -> None:
         self._voice, self._keys = voice, keys
         self._frame: Frame | None = None

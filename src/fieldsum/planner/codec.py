@@ -18,6 +18,9 @@ from fieldsum.planner.shape import Shape
 from fieldsum.protocol.plan import Air, Tree
 from fieldsum.protocol.recipe import Mix, Recipe, Tally
 
+_FIXED_COLUMNS = 9
+"""Of a layout's table. Two more follow for each channel."""
+
 
 def encode_plan(plan: Plan) -> bytes:
     head = {
@@ -105,8 +108,9 @@ def _to_table(layout: Layout) -> Ints:
 
 
 def _from_table(tree: Tree, flat: Ints, channels: int) -> Layout:
-    table = flat.reshape(9 + 2 * channels, len(flat) // (9 + 2 * channels))
-    sensors, above, up, down, slot, door, branch, witness, asked = table[:9]
-    shape, (every, zone) = Shape(sensors, above), np.split(table[9:], 2)
+    columns = _FIXED_COLUMNS + 2 * channels
+    fixed, by_channel = np.split(flat.reshape(columns, len(flat) // columns), [_FIXED_COLUMNS])
+    sensors, above, up, down, slot, door, branch, witness, asked = fixed
+    shape, (every, zone) = Shape(sensors, above), np.split(by_channel, 2)
     up, down = up / 1000, down / 1000
     return Layout(tree, shape, up, down, slot, door, branch, witness, asked, every, zone)

@@ -72,20 +72,7 @@ class Seating:
         row = self._row_of[node]
         place, above = self._places[row], int(shape.above[row])
         branch, good = self._branches[place.branch], self._hearing.of(node, good_only=True)
-        heard, end = self._hearing.of(node), row + int(shape.size[row])
-        near = [self._row_of[n] for n in good if self._row_of.get(n, above) != above]
-        # Sums that join another branch share no zones with it, and lengthen every frame above.
-        near.sort(
-            key=lambda other: (
-                row <= other < end,
-                self._places[other].slot <= place.slot,
-                self._places[other].branch != place.branch,
-            )
-        )
-        near += [self._row_of[n] for n in heard[len(good) :] if self._row_of.get(n, above) != above]
-        # A frame names its addressee by a low byte. A parent must see that its child has left.
-        namesake = (tree.base if above == BASE else self._places[above].node) & 255
-        near = [other for other in near if self._places[other].node & 255 != namesake]
+        heard = self._hearing.of(node)
         audible = [self._places[self._row_of[n]] for n in heard if n in self._row_of]
         busiest = _easiest_frequency(place, audible)
         beyond = BASE if above == BASE else int(shape.above[above])
@@ -98,12 +85,9 @@ class Seating:
             children=tuple(self._places[child] for child in shape.children(row)),
             grandchildren=self._grandchildren(row, heard),
             duty=self._duties.get(node),
-            neighbours=tuple(self._places[other] for other in near[:MAX_NEIGHBOURS]),
+            neighbours=self._stand_ins(row, heard, good),
             landmarks=tuple(sorted(audible, key=lambda other: other.frequency != busiest)),
-            rival_slots=frozenset(
-                slot for n in heard for slot in self._awaited.get((n, place.frequency), ())
-            )
-            - {place.slot},
+            rival_slots=self._rival_slots(place, heard),
             hears_base=above == BASE or tree.base in good,
             zones=tuple(zones[place.seat] for zones in branch.zones),
             completes=frozenset(self._completes.get(row, ())),
@@ -121,6 +105,29 @@ class Seating:
             door=first_door(self._air),
             areas={number: self._branches[number].area for number in self._layout.branch_rows},
         )
+
+    def _stand_ins(self, row: int, heard: list[int], good: list[int]) -> tuple[Place, ...]:
+        """Those that could be its parent, best first. `heard` begins with the `good`."""
+        tree, shape, place = self._layout.tree, self._layout.shape, self._places[row]
+        above, end = int(shape.above[row]), row + int(shape.size[row])
+        near = [self._row_of[n] for n in good if self._row_of.get(n, above) != above]
+        # Sums that join another branch share no zones with it, and lengthen every frame above.
+        near.sort(
+            key=lambda other: (
+                row <= other < end,
+                self._places[other].slot <= place.slot,
+                self._places[other].branch != place.branch,
+            )
+        )
+        near += [self._row_of[n] for n in heard[len(good) :] if self._row_of.get(n, above) != above]
+        # A frame names its addressee by a low byte. A parent must see that its child has left.
+        namesake = (tree.base if above == BASE else self._places[above].node) & 255
+        near = [other for other in near if self._places[other].node & 255 != namesake]
+        return tuple(self._places[other] for other in near[:MAX_NEIGHBOURS])
+
+    def _rival_slots(self, place: Place, heard: list[int]) -> frozenset[int]:
+        awaited = (self._awaited.get((node, place.frequency), ()) for node in heard)
+        return frozenset(slot for slots in awaited for slot in slots) - {place.slot}
 
     def _grandchildren(self, row: int, heard: list[int]) -> dict[int, tuple[Grandchild, ...]]:
         shape, places, found = self._layout.shape, self._places, {}

@@ -28,26 +28,15 @@ SENSOR_ASKS_FIRST, BASE_ASKS_FIRST = 2, 3
 
 def appoint_witnesses(layout: Layout, links: Links, round_mc: Floats) -> Layout:
     """Heaviest relays first, each by a sensor that has charge to spare and no other such duty."""
-    tree, shape = layout.tree, layout.shape
+    shape = layout.shape
     witness, witness_slot = layout.witness.copy(), layout.witness_slot.copy()
     free = dict(zip(shape.sensors.tolist(), range(len(shape)), strict=True))
     dearness = DEAREST_WEIGHT * round_mc / round_mc.max(initial=0)
-    heavy = np.flatnonzero((shape.size >= WORTH_OVERHEARING) & (shape.above != BASE))
-    askers = shape.parents(tree.base)[shape.above[heavy]]
-    is_bare = _deafness(links, shape.sensors[heavy], askers) > DEAF
-    bare = zip(heavy[is_bare].tolist(), askers[is_bare].tolist(), strict=True)
-    for row, asker in sorted(bare, key=lambda pair: -shape.size[pair[0]]):
-        leaving = links.leaving(shape.sensors[[row]])
-        near, far_end = links.parent[leaving], np.full(len(leaving), asker)
-        deafness = (
-            links.deafness[leaving]
-            + _deafness(links, near, far_end)
-            + _deafness(links, far_end, near)
-        )
+    for row, asker in _bare_relays(layout, links):
         offers = sorted(
-            (deaf + dearness[free[node]], node)
-            for node, deaf in zip(near.tolist(), deafness.tolist(), strict=True)
-            if deaf <= DEAFEST_WITNESS and free.get(node, shape.above[row]) != shape.above[row]
+            (deafness + dearness[free[node]], node)
+            for node, deafness in _go_betweens(links, int(shape.sensors[row]), asker)
+            if node in free and free[node] != shape.above[row]
         )
         for _, node in offers:
             if slot := _slot_to_ask(layout, row, free[node]):
@@ -56,13 +45,34 @@ def appoint_witnesses(layout: Layout, links: Links, round_mc: Floats) -> Layout:
     return replace(layout, witness=witness, witness_slot=witness_slot)
 
 
+def _bare_relays(layout: Layout, links: Links) -> list[tuple[int, int]]:
+    """Heaviest first, the row of each that its grandparent cannot hear, and that grandparent."""
+    shape = layout.shape
+    heavy = np.flatnonzero((shape.size >= WORTH_OVERHEARING) & (shape.above != BASE))
+    askers = shape.parents(layout.tree.base)[shape.above[heavy]]
+    is_bare = _deafness(links, shape.sensors[heavy], askers) > DEAF
+    bare = zip(heavy[is_bare].tolist(), askers[is_bare].tolist(), strict=True)
+    return sorted(bare, key=lambda pair: -shape.size[pair[0]])
+
+
+def _go_betweens(links: Links, relay: int, asker: int) -> list[tuple[int, float]]:
+    """Each node that hears the relay and can talk with the asker, and the deafness of that way."""
+    leaving = links.leaving(np.array([relay]))
+    near, far_end = links.parent[leaving], np.full(len(leaving), asker)
+    deafness = (
+        links.deafness[leaving] + _deafness(links, near, far_end) + _deafness(links, far_end, near)
+    )
+    serves = deafness <= DEAFEST_WITNESS
+    return list(zip(near[serves].tolist(), deafness[serves].tolist(), strict=True))
+
+
 def _deafness(links: Links, senders: Ints, hearers: Ints) -> Floats:
     rows = links.find(senders, hearers)
     return np.where(rows >= 0, links.deafness[rows], 1.0)
 
 
 def _slot_to_ask(layout: Layout, row: int, witness: int) -> int | None:
-    """None if the witness's own work would clash with this."""
+    """The first tick in which it can be asked. None if its own work or the asker's would clash."""
     tree, parent = layout.tree, int(layout.shape.above[row])
     asker, busy = int(layout.shape.above[parent]), _likely_ticks(layout, witness)
     if layout.slot[row] in busy:

@@ -80,8 +80,8 @@ class Series:
         arrays: dict[str, Any] = {"round": self._round}
         if tracker := self._tracker:
             belief = tracker.belief
-            arrays |= vars(tracker.habits) | vars(tracker.silence) | vars(tracker.motion)
-            arrays |= vars(tracker.lopsided)
+            for part in (tracker.habits, tracker.silence, tracker.motion, tracker.lopsided):
+                arrays |= vars(part)  # No two of them have a field of the same name.
             arrays |= {
                 "blocks": belief.blocks.block,
                 "mean": belief.mean,

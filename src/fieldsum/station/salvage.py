@@ -57,7 +57,8 @@ class Salvage:
         }
 
     def _lacks(self, relay: Place) -> bool:
-        seats = self._at_hand[relay.branch] >> relay.seat & (1 << relay.subtree) - 1
+        """Neither its own reading nor half of its subtree, whose seats run on from its own."""
+        seats = (self._at_hand[relay.branch] >> relay.seat) & ((1 << relay.subtree) - 1)
         return not seats & 1 and 2 * seats.bit_count() < relay.subtree
 
     def _ask(self, witness: Witness, tick: int) -> Send | None:

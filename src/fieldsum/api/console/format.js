@@ -9,7 +9,7 @@ export const percent = (share) => `${+(share * 100).toFixed(1)}%`;
 
 export const plural = (count, thing) => `${number(count)} ${thing}${count === 1 ? "" : "s"}`;
 
-/** The decimal places that it takes to write multiples of `step`. */
+/** The decimal places that it takes to tell multiples of `step` apart. */
 export const placesOf = (step) => Math.max(0, Math.ceil(-Math.log10(step) - 1e-9));
 
 export const isCount = (query) => query.threshold != null;

@@ -65,7 +65,7 @@ async def answer_past(
     def answer(entry: Entry, round_: int) -> Answer:
         shares = partials[entry.query.name, round_]
         merged = merge(entry.query, entry.members, round_, shares, 1, now_s)
-        is_gone = entry.places and merged.status == "refused" and round_ not in stored_rounds
+        is_gone = bool(entry.places) and merged.status == "refused" and round_ not in stored_rounds
         return replace(merged, reason=_NOTHING_STORED) if is_gone else merged
 
     return await asyncio.to_thread(lambda: [answer(entry, r) for r in rounds for entry in entries])

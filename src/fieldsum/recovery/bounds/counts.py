@@ -104,6 +104,7 @@ class Threshold:
 
     def __init__(self, estimate: Estimate, edge: float, confidence: float) -> None:
         scale, tallies = estimate.scale, estimate.tallies
+        # A tally's threshold is the reading half a step below its edge, give or take rounding.
         same = np.floor((tallies.threshold - edge) / scale.step + 1e-3 + 0.5) == 0
         self._tallies = tallies.only(same).pieces()
         self.heard = estimate.heard | self._tallies.heard
@@ -122,7 +123,10 @@ class Threshold:
 
 
 def _given(tallies: Rows, chances: Floats) -> Floats:
-    """The chances, with the odds in each tally multiplied so that they add up to its value."""
+    """The chances, with the odds in each tally multiplied so that they add up to its value.
+
+    The logarithm of each tally's factor, its `tilt`, is found by bisection.
+    """
     if not len(tallies):
         return chances
     odds = logit(np.clip(chances[:, tallies.sensor], _SURE, 1 - _SURE))

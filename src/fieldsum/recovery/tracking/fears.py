@@ -49,9 +49,13 @@ SPREADING_SPREADS = 2.1
 CREEPING_STEPS, SPREADING_ROUNDS, SPARED_SHARE = 3, 5, 0.5
 """A silence spreads if it grew in this many rounds. It also does if it grows within this many
 rounds of a surprise, and fewer surprised sensors than this are heard for each that is silent."""
-LEAST_STRUCK_SHARE, ALARM_ROUNDS = 0.05, 2
+LEAST_STRUCK_SHARE = 0.05
+"""However calm the field, so many losses are expected to follow a surprise by chance."""
+ALARM_ROUNDS = 2
+"""The fewest rounds in which such losses must have begun, to raise an alarm."""
 ALARM_FROM, ALARM_FULL = 1.5, 2.5
 """How unlikely, in powers of ten, it must be that chance put so many losses after a surprise."""
+_HIGHEST_BIT = 62
 
 
 class Omens(NamedTuple):
@@ -92,7 +96,21 @@ class Fears:
     """Those of all the area's channels, as they stood before this one took in the round."""
 
     @cached_property
+    def _feared_spread(self) -> float:
+        return feared_spread(self.probes.scale, self.spread)
+
+    @cached_property
+    def _silent(self) -> Flags:
+        return self.silence.rounds > 0
+
+    @cached_property
+    def _density(self) -> Floats:
+        """The share of each sensor's neighbourhood that is silent."""
+        return np.asarray(self._silent[self.probes.nearest].mean(axis=1))
+
+    @cached_property
     def _lost(self) -> Floats:
+        """From 0 while a repair may yet come, to 1."""
         return np.asarray(np.interp(self.silence.rounds, LOST_ROUNDS, [0, 1]))
 
     @cached_property
@@ -100,47 +118,73 @@ class Fears:
         """Silent, and lost just after a surprise or near a sensor that was."""
         struck = self.silence.struck.copy()
         struck[self.omens.near] = True
-        return struck & (self.silence.rounds > 0)
+        return struck & self._silent
 
     @cached_property
     def least_sigma(self) -> Floats:
         """Errors that are each sensor's own."""
-        silence, feared = self.silence, feared_spread(self.probes.scale, self.spread)
-        unknown = feared * np.maximum(LONE_SPREADS * self._lost, self._struck)
-        return np.asarray(np.maximum(LONE_GAIN * np.abs(silence.moved), unknown))
+        unknown = self._feared_spread * np.maximum(LONE_SPREADS * self._lost, self._struck)
+        return np.asarray(np.maximum(LONE_GAIN * np.abs(self.silence.moved), unknown))
 
     def drift(self, belief: Belief, remote: Floats) -> Floats:
         """Errors that may lie the same way in all. `remote` is the distance from any heard."""
-        rounds, moved, nearest = self.silence.rounds, abs(self.silence.moved), self.probes.nearest
-        density = (rounds > 0)[nearest].mean(axis=1)
-        forgotten = np.minimum(rounds / FORGOTTEN_ROUNDS, 1) * density * self.spread
-        # A few that are picked out of a crowd may be the very ones that we underestimate.
-        picked = PICKED_SIGMAS * np.sqrt(belief.variance) * (1 - density) + EXTRA_GAIN * moved
-        drowned = (rounds > 0) * self._seem_picked(belief.mean) * picked
-        hole = beyond(HOLE_SPACINGS, remote) * np.interp(rounds, HOLE_ROUNDS, [0, 1])
-        patch = self._lost * np.interp(self._lost[nearest].mean(axis=1), LOST_SHARES, [0, 1])
-        # A frame lost just now is an everyday thing, except at the edge of a silence that grows.
-        gone = (rounds > 0) & (rounds > 1)[nearest].any(axis=1)
-        swept = gone * max(self.omens.alarm, _alarm(self.silence, belief.blocks.block))
         jumps = np.maximum.reduce(
-            [PATCH_SPREADS * patch, JUMP_SPREADS * swept, SPREADING_SPREADS * self._spreading()]
+            [
+                PATCH_SPREADS * self._in_lost_patch(),
+                JUMP_SPREADS * self._swept(belief),
+                SPREADING_SPREADS * np.maximum(self._creeping(), self._growing()),
+            ]
         )
-        unseen = jumps * feared_spread(self.probes.scale, self.spread)
-        return np.asarray(forgotten + drowned + np.maximum(hole * HOLE_GAIN * moved, unseen))
+        unseen = np.maximum(self._under_hole(remote), jumps * self._feared_spread)
+        return np.asarray(self._forgotten() + self._drowned(belief) + unseen)
 
-    def _spreading(self) -> Floats:
-        """From 0 to 1, at a silence that began with a surprise and has grown since.
+    def _forgotten(self) -> Floats:
+        """Even the scattered silent may come to lean one way."""
+        return np.minimum(self.silence.rounds / FORGOTTEN_ROUNDS, 1) * self._density * self.spread
 
-        A failed link silences its sensors all at once, and a breach one after another. Two steps
-        are enough only if those still heard were not surprised too, as they are by a storm's front.
+    def _drowned(self, belief: Belief) -> Floats:
+        """A few that are picked out of a crowd may be the very ones that we underestimate."""
+        picked = PICKED_SIGMAS * np.sqrt(belief.variance) * (1 - self._density)
+        picked = picked + EXTRA_GAIN * abs(self.silence.moved)
+        return np.asarray(self._silent * self._seem_picked(belief.mean) * picked)
+
+    def _under_hole(self, remote: Floats) -> Floats:
+        """Weather may be stronger in the middle of a silent patch than at its rim."""
+        hole = beyond(HOLE_SPACINGS, remote) * np.interp(self.silence.rounds, HOLE_ROUNDS, [0, 1])
+        return np.asarray(hole * HOLE_GAIN * abs(self.silence.moved))
+
+    def _in_lost_patch(self) -> Floats:
+        """From 0 to 1: lost, and most of its neighbours with it."""
+        around = self._lost[self.probes.nearest].mean(axis=1)
+        return np.asarray(self._lost * np.interp(around, LOST_SHARES, [0, 1]))
+
+    def _swept(self, belief: Belief) -> Floats:
+        """From 0 to 1. A frame lost just now is an everyday thing, but not beside a breach."""
+        gone = self._silent & (self.silence.rounds > 1)[self.probes.nearest].any(axis=1)
+        return gone * max(self.omens.alarm, _alarm(self.silence, belief.blocks.block))
+
+    def _creeping(self) -> Flags:
+        """In a silence that began with a surprise, and has grown in several rounds.
+
+        A failed link silences its sensors all at once, and a breach one after another. Each length
+        of silence is given a bit, so the bits gathered count the rounds in which one began.
+        """
+        rounds = self.silence.rounds
+        onsets = self._gathered((rounds > 1) << rounds.clip(max=_HIGHEST_BIT).astype(np.int64))
+        has_crept = np.bitwise_count(onsets) >= CREEPING_STEPS
+        return np.asarray(has_crept & self._gathered(self._struck))
+
+    def _growing(self) -> Floats:
+        """In a silence that began with a surprise lately, and has grown in this very round.
+
+        Two steps are enough only if those still heard were not surprised too, as they are by a
+        storm's front. The figure is negative if many were.
         """
         rounds, struck = self.silence.rounds, self.silence.struck
-        onsets = self._gathered((rounds > 1) << rounds.clip(max=62).astype(np.int64))
-        crept = (np.bitwise_count(onsets) >= CREEPING_STEPS) & self._gathered(self._struck)
-        lately = struck & (rounds > 0) & (rounds < SPREADING_ROUNDS)
-        spared = (struck & (rounds == 0)).sum() / max(lately.sum(), 1)
+        lately = struck & self._silent & (rounds < SPREADING_ROUNDS)
+        spared = (struck & ~self._silent).sum() / max(lately.sum(), 1)
         growing = self._gathered(self._gathered(lately & (rounds > 1)) & (rounds == 1))
-        return np.asarray(np.maximum(crept, growing * (1 - spared / SPARED_SHARE)))
+        return np.asarray(growing * (1 - spared / SPARED_SHARE))
 
     def _gathered(self, bits: NDArray[Any]) -> NDArray[Any]:
         """For each silent sensor, the bits of its silent neighbours and of theirs, together."""
@@ -155,7 +199,7 @@ class Fears:
         standing = level - level[self.probes.nearest].mean(axis=1)
         scores = [
             abs(standing[group].sum()) / (standing.std() * np.sqrt(group.sum()))
-            for group in (self.silence.rounds > 0, self.silence.rounds > 2)
+            for group in (self._silent, self.silence.rounds > 2)
             if group.any() and standing.std() > 0
         ]
         return float(np.interp(max(scores, default=0), [SIGN_FROM, SIGN_FULL], [0, 1]))
@@ -176,7 +220,7 @@ def _alarm(silence: Silence, block: Ints) -> float:
     gone, present = rounds > 1, rounds == 0
     if len(np.unique(rounds[gone & is_struck])) < ALARM_ROUNDS:
         return 0.0
-    loss = block << 32 | rounds
+    loss = block << 32 | rounds  # One number for each block and length of silence.
     losses, struck = (len(np.unique(loss[some])) for some in (gone, gone & is_struck))
     usual = max(LEAST_STRUCK_SHARE, is_struck[present].sum() / (present.sum() + 1))
     chance = max(float(bdtrc(struck - 1, losses, usual)), 10**-ALARM_FULL)

@@ -15,6 +15,8 @@ from fieldsum.recovery.tracking.checks import Findings
 
 EVIDENCE_KEPT = 200.0
 """The past counts for at most this many checks, so that today's can overrule it."""
+EVIDENCE_DISCOUNT, PRIOR_CHECKS = 0.95, 10
+"""The share of the evidence that outlasts a round, and what the variances count for with none."""
 NOISE_RISE = 0.04
 """Weather comes and goes but noise stays, so its estimate falls fast and rises slowly."""
 NOISE_FALL = 0.3
@@ -91,8 +93,8 @@ class Habits:
         thought.
         """
         misfit, checks = float(findings.misfit.sum()), float(findings.checks.sum())
-        trusted = self.evidence + 10
+        trusted = self.evidence + PRIOR_CHECKS
         factor = (trusted + misfit) / (trusted + checks)
         wander = self.wander + WANDER_RATE * (factor - 1) * float(np.median(variance))
-        evidence = min(EVIDENCE_KEPT, 0.95 * self.evidence + checks)
+        evidence = min(EVIDENCE_KEPT, EVIDENCE_DISCOUNT * self.evidence + checks)
         return replace(self, wander=max(0.0, wander), evidence=evidence), factor

@@ -37,7 +37,9 @@ FEWEST_PIECES = 3
 @dataclass(frozen=True)
 class Lopsided:
     sign: float
+    """The scatter over the mean distance from `base`, smoothed over rounds. 0 until it is seen."""
     base: float
+    """The reading at which the sensors are crowded."""
     most: Floats
     """By sensor, its distance from `base` if it held all of the last piece that it was in, or NaN.
     The unit is the mean distance of all sensors, so that it grows when they do."""
@@ -61,6 +63,7 @@ class Lopsided:
         return np.nan_to_num(self.most, nan=stranger) * float(np.abs(levels - self.base).mean())
 
     def after(self, probes: Probes, pieces: Rows, levels: Floats) -> Self:
+        """With one more round's pieces. The fewer sensors are in them, the less the sign moves."""
         if len(pieces) < FEWEST_PIECES:
             return self
         sign, base = _sign_and_base(probes, pieces)

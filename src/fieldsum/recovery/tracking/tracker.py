@@ -7,6 +7,8 @@ smooth. Each sensor departs from the weather in its own way, in proportion to it
 2. Hold the moved belief against the sums (checks.py). A block that fails loses its certainty; the
    rest set the scale of all variances (habits.py).
 3. Only then learn from the sums (kalman.py).
+4. Widen the estimate for what no sum can check: the silent (fears.py), and one sensor that may
+   hold most of a sum (lopsided.py).
 
 docs/why-the-bounds-hold.md has the argument, and journal/recovering-the-field.md the constants.
 """
@@ -33,6 +35,7 @@ from fieldsum.recovery.tracking.weather import read_weather
 
 FIRST_NOISE_SPREADS = 0.05
 LEAST_NOISE_SPREADS = 0.005
+"""The noise that is assumed at the start, and the least that is ever believed."""
 SUSPECT_CHECKS = 16
 """A block that fails twice within this many rounds is believed to have really changed."""
 STRUCK_CHECKS = 3
@@ -118,14 +121,7 @@ class Tracker:
         known = readings.updated(news).scaled(rescale)
         fears = Fears(self.probes, checked.silence, spread, omens)
         estimate = checked._estimate(known, learnt, sums, tallies, roll, remote, fears)
-
-        sigma = np.hypot(np.sqrt(readings.variance), checked.motion.unseen)
-        doubts = (
-            np.maximum(sigma, fears.least_sigma) + estimate.drift,
-            estimate.unwatched + estimate.drift,
-        )
-        forecast = Forecast(*np.array([readings.mean - self.probes.scale.low, *doubts], np.float32))
-
+        forecast = checked._forecast(readings, estimate, fears)
         ceiling = np.minimum(1, STRANGER_SPREADS * spread / np.sqrt(learnt.variance))
         learnt = learnt.scaled(np.where(sums.heard, 1, ceiling))
         return replace(checked, belief=learnt.compact()), estimate, forecast
@@ -189,6 +185,15 @@ class Tracker:
         jump = LASTING_JUMP_SPANS * self.probes.scale.span
         own = np.minimum(missing, np.sqrt(missing / count) * jump)
         return self.belief.loosened(own, blocks.outer(np.sqrt((missing - own) / count)))
+
+    def _forecast(self, readings: Belief, estimate: Estimate, fears: Fears) -> Forecast:
+        """A rewound tracker remembers no silence, so what was feared of it goes into the doubts."""
+        sigma = np.hypot(np.sqrt(readings.variance), self.motion.unseen)
+        doubts = (
+            np.maximum(sigma, fears.least_sigma) + estimate.drift,
+            estimate.unwatched + estimate.drift,
+        )
+        return Forecast(*np.array([readings.mean - self.probes.scale.low, *doubts], np.float32))
 
     def _estimate(
         self,

@@ -91,7 +91,7 @@ function emptyScene() {
     describe: () => [],
     draw(pen) {
       drawGround(pen);
-      drawBasins(pen, "#14263a26");
+      drawBasins(pen, `${INK}26`);
       nameBasins(pen);
       drawBases(pen);
     },
@@ -163,7 +163,7 @@ function splitMembers() {
   return [groups.get(true) ?? [], groups.get(false) ?? []];
 }
 
-/** Gauges that are over the threshold by more than their bound, and those over it by less. */
+/** The gauges that are over the threshold by more than their bound, and those over it by less. */
 function floodedGauges() {
   const { gauges } = state.fields;
   if (!state.flood || gauges?.channel !== state.flood.channel) return [[], []];

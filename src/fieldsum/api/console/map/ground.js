@@ -11,8 +11,8 @@ const CLEARANCE_PX = 15;
 export const spacingPx = (pen, count) => Math.sqrt(state.outlines.area_m2 / count) * pen.zoom;
 
 export function drawGround(pen) {
-  pen.lines(state.outlines.rings, { stroke: "#14263a0d", width: 8 });
-  pen.area(state.outlines.rings, { fill: "#fcfcfb", stroke: "#14263a66", width: 1.5 });
+  pen.lines(state.outlines.rings, { stroke: `${INK}0d`, width: 8 });
+  pen.area(state.outlines.rings, { fill: "#fcfcfb", stroke: `${INK}66`, width: 1.5 });
 }
 
 export function drawBasins(pen, stroke) {
@@ -29,7 +29,7 @@ export function nameBasins(pen) {
       Math.hypot(...placeOf(base).map((m, i) => m - label[i])) * pen.zoom < CLEARANCE_PX;
     const base = state.site.bases.find(inTheWay);
     const [point, belowPx] = base == null ? [label, 0] : [placeOf(base), -CLEARANCE_PX];
-    pen.label(name, point, { fill: "#14263acc", size: 10, belowPx });
+    pen.label(name, point, { fill: `${INK}cc`, size: 10, belowPx });
   }
 }
 
