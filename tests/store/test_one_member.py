@@ -56,6 +56,21 @@ async def test_raw_sums_are_watched_for_damage_but_may_expire(config, store):
     assert scrubber.check_all() is None
 
 
+async def test_keeping_sums_for_longer_does_not_make_damage_of_those_that_expired(config, store):
+    await store.deliveries.add([Delivery(9, 9, 1, 3, b"sums")])
+    scrubber = Scrubber(folder := member_folder(config, 0))
+    scrubber.learn()
+    block = folder / "jetstream/$G/streams/deliveries/msgs/1.blk"
+    packed = block.read_bytes()[:8]
+    brief = config.store.model_copy(update={"raw_days": 0.2 / DAY_S})
+    await store.create_streams(config.model_copy(update={"store": brief}))
+    await until(lambda: not block.exists())
+    block.write_bytes(packed)  # As the server leaves a file of which only a part has expired.
+    scrubber.learn()
+    await store.create_streams(config)
+    assert Scrubber(folder).check_all() is None
+
+
 async def test_a_lone_member_names_the_cure_for_a_stream_whose_settings_are_damaged(config):
     async with running_store(config) as store:
         await store.answers.publish(answer(1))

@@ -33,6 +33,8 @@ class _Start(NamedTuple):
     size: int = 0
     crc: int = 0
     oldest_unix_ns: int = 0
+    is_let_go: bool = False
+    """For good: records that have expired stay gone if the operator then keeps others longer."""
 
 
 class _Manifest(BaseModel, extra="forbid"):
@@ -78,17 +80,19 @@ class Scrubber:
             for path in self._streams.glob(f"{stream}/msgs/*.blk"):
                 with suppress(OSError, struct.error):
                     self._learn(path)
-        for name in list(self._manifest.blocks):
-            if not (self._streams / name).exists() and self._is_expiring(name):
-                del self._manifest.blocks[name]
+        blocks = self._manifest.blocks
+        for name in [name for name in blocks if self._is_expiring(name)]:
+            blocks[name] = blocks[name]._replace(is_let_go=True)
+            if not (self._streams / name).exists():
+                del blocks[name]
         if self._manifest != before:
             with suppress(DiskError):
                 self._save()
 
     def _learn(self, path: Path) -> None:
         name = str(path.relative_to(self._streams))
-        size, crc, oldest_unix_ns = self._manifest.blocks.get(name, _Start())
-        if path.stat().st_size > size:
+        size, crc, oldest_unix_ns, is_let_go = self._manifest.blocks.get(name, _Start())
+        if path.stat().st_size > size and not is_let_go:
             with path.open("rb") as file:
                 if not size:
                     [oldest_unix_ns] = _RECORD_HEAD.unpack(file.read(_RECORD_HEAD.size))
@@ -122,6 +126,8 @@ class Scrubber:
 
     def _is_expiring(self, name: str) -> bool:
         """By the server's own settings for the stream, which may be newer than our config."""
+        if self._manifest.blocks[name].is_let_go:
+            return True
         try:
             settings = json.loads(
                 (self._streams / name).parents[1].joinpath("meta.inf").read_bytes()
