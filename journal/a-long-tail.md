@@ -42,15 +42,16 @@ of the sign let one more world break.
 
 The allowance then grew in three ways.
 
-- **A silent sensor may hold all of the last piece that it was in,** grown as the area has grown. That took
-  9 broken worlds to 3. One that was never heard may be ten times the greatest; three times was not enough.
+- **A silent sensor may hold all of the last piece that it was in.** That took 9 broken worlds
+  to 3. It grows as the heard sums do; growing as the estimate did was too slow, since the silent giant is most of that.
+  One that was never heard may be ten times the greatest; three times was not enough.
 - **Counts** without a tally allow for all the small streams being overestimated together.
 - **For the heard it begins sooner** than for the silent. A tail with a sign of 0.85 still broke a box, and a
   false alarm there costs little: the query is strained, its zones are cut, and it is then exact.
 
 | worlds | broken at 535a647 | broken since | useful, before and since |
 | --- | --- | --- | --- |
-| our 120, on which it was made | 26 | 1 | .84, .74 |
+| our 120, on which it was made | 26 | 2 | .84, about .75 |
 | the check's 245, recovery alone, at 4845401 | 38 | 0 | .69, .53 |
 | 200 more of ours, recovery alone, at 4845401 | 28 | 1, since mended | .84, .76 |
 | 100 more, whole replays and all channels, at bd16cd6 | 16 | 1, since mended | .69, .65 |
@@ -63,5 +64,5 @@ over as under, so a count of the heard now also allows for no scatter at all (`N
 On such a channel a silent sensor now often degrades a small query. Water levels in a storm give a weak
 sign, which costs the reference workloads up to half a point of useful answers.
 
-A tail that is wholly among the unheard gives no sign. Two of 700 worlds broke the region's bound so: the
-giants appeared while silent, or had never been heard at all.
+A tail that is wholly among the unheard gives no sign. Three of our 600 worlds broke the region's bound
+with a tail that appeared late, or among sensors that had never been heard.

@@ -71,9 +71,17 @@ New draws then kept finding breaches, in their first two rounds or in a storm th
 On 100 worlds drawn after all this, whole replays broke a bound in 47 at 535a647 and in 2 at bd16cd6. Their
 useful answers fell from .50 to .40, which is the honest figure for sites that are full of holes.
 
-**The price** on six recorded days of `faults` was 0 to 7 maps of 132. At 60,000 sensors one seed lost 4 maps of 24,
-three of them to 23 sensors that stayed silent for over eight rounds with no fault. A dead patch now
-degrades what covers it until its sensors are replaced.
+The independent check then found degraded answers out of bound in two more ways. An area that had never
+been heard was counted by its prior, and is now treated as absent. And a front crossed half a site just
+after it fell silent. Fearing any patch 4 to 8 spacings deep within three rounds mended that, but took
+useful maps on `faults` from .88 to .80, as a lost branch is that deep. From 15 to 25 spacings it costs nothing.
+
+**The price is real.** On six recorded days of `faults` it was 0 to 7 maps of 132, and we thought it small. On six
+days with the [newer network](witnesses.md) useful maps fell from .96 to .88, and **two days miss the target of .85**
+(.82 and .75). Two thirds of that is for subtrees that stay cut off for over seven rounds. Their maps
+were right, but nothing heard could show it. At 60,000 sensors one seed lost 4 maps of 24. We chose
+the promise over the target; quicker repairs would buy the maps back. A dead patch now degrades what
+covers it until its sensors are replaced.
 
 ## What no bound can know
 

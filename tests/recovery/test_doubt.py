@@ -107,6 +107,26 @@ def test_a_sensor_that_is_alive_but_rests_its_probe_is_not_vouched_for_by_its_zo
     assert abs(mean[0] - readings[0]) <= bound[0]
 
 
+def test_an_area_that_was_never_heard_may_have_no_sensor_over_a_threshold():
+    plot = Plot()
+    east = plot.column >= 4
+    models = [AreaModel(plot.site, np.flatnonzero(side)) for side in (~east, east)]
+    sums = plot.sums(np.zeros(plot.count), silent=east, tally=1.0)
+    plot.round = 0
+    for solve in AreaModel.advance, AreaModel.revise:
+        views = [solve(model, 0, sums) for model in models]
+        assert holds(plot.ask(*views, aggregate="count_above", threshold=1.0), 0)
+
+
+def test_a_front_may_cross_most_of_the_field_in_the_rounds_after_it_falls_silent():
+    plot = Plot(side=40).settle()
+    far = plot.column >= 4
+    for round_ in range(1, 4):
+        readings = plot.read(45 * round_ * (plot.column >= 20))
+        view = plot.advance(readings, silent=far)
+    assert holds(plot.ask(view), readings.mean())
+
+
 def test_a_flat_field_that_is_wholly_silent_is_not_sworn_to_be_flat_still():
     plot = Plot()
     for _ in range(12):

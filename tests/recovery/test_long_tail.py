@@ -57,6 +57,19 @@ def test_a_sensor_that_was_never_heard_may_be_the_greatest_river_of_all():
     assert holds(plot.ask(view), readings.mean())
 
 
+def test_a_great_river_that_falls_silent_may_rise_in_proportion_to_the_streams():
+    plot, flows = rivers()
+    flows = np.append(100, flows[1:] / 10)
+    plot.zone = np.arange(plot.count) // 2
+    for _ in range(6):
+        plot.advance(plot.read(flows), pieces=4)
+    for gain in np.linspace(1, 6, 6):
+        readings = plot.read(flows * gain)
+        view = plot.advance(readings, silent=np.arange(plot.count) == 0, pieces=4)
+    box = (0, 0, 2 * SPACING_M, 2 * SPACING_M)
+    assert holds(plot.ask(view, box=box), readings[plot.inside(box)].mean())
+
+
 def test_an_even_field_under_the_edge_of_a_storm_is_not_taken_for_a_long_tail():
     plot = Plot().settle()
     for _ in range(6):

@@ -85,7 +85,7 @@ class RoundView:
 
     def partial(self, query: Query, members: Members) -> Partial:
         """This area's share of an answer. `members` are those of the whole site."""
-        if query.channel not in self._estimates:
+        if query.channel not in self._estimates or self._estimates[query.channel].is_guess:
             scale = _scale(self._model.site.channel(query.channel))
             return Partial(scale, np.zeros(0, np.int64), np.zeros(0), np.zeros(0))
         estimate, ids = self._estimates[query.channel], self._model.series[query.channel].ids

@@ -100,7 +100,7 @@ def _misplaced(estimate: Estimate, sensors: Ints, cell: Ints, cells: int) -> Flo
     inside = add_up(part, level[is_cut], len(parts))
     whole = (pieces.value - lopsided.base * pieces.size)[parts // cells]
     cut = add_up(parts % cells, np.maximum(inside**2, (whole - inside) ** 2), cells)
-    silent = add_up(cell, ~is_cut * lopsided.reach(estimate.mean)[sensors] ** 2, cells)
+    silent = add_up(cell, ~is_cut * lopsided.reach[sensors] ** 2, cells)
     return (lopsided.for_heard * cut + lopsided.for_silent * silent) / 4
 
 

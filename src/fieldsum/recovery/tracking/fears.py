@@ -32,6 +32,8 @@ LOST_SHARES = (0.3, 0.6)
 """Over these shares of its neighbours lost too, it goes from being alone to being in a patch."""
 LONE_SPREADS, PATCH_SPREADS = 0.7, 3.5
 """The standard deviation of a lost sensor, and how far a lost patch may have moved as one."""
+UNSEEN_SPACINGS, UNSEEN_ROUNDS = (15, 25), (0, 3)
+"""A patch this deep is feared as much after only this long."""
 FORGOTTEN_ROUNDS = 432
 """After this long, even the scattered lost may lean one way, by their share of a spread."""
 LONE_GAIN = 0.45
@@ -130,7 +132,7 @@ class Fears:
         """Errors that may lie the same way in all. `remote` is the distance from any heard."""
         jumps = np.maximum.reduce(
             [
-                PATCH_SPREADS * self._in_lost_patch(),
+                PATCH_SPREADS * np.maximum(self._in_lost_patch(), self._out_of_sight(remote)),
                 JUMP_SPREADS * self._swept(belief),
                 SPREADING_SPREADS * np.maximum(self._creeping(), self._growing()),
             ]
@@ -157,6 +159,11 @@ class Fears:
         """From 0 to 1: lost, and most of its neighbours with it."""
         around = self._lost[self.probes.nearest].mean(axis=1)
         return np.asarray(self._lost * np.interp(around, LOST_SHARES, [0, 1]))
+
+    def _out_of_sight(self, remote: Floats) -> Floats:
+        """From 0 to 1: so far from any that is heard that a whole front could pass unseen."""
+        age = np.interp(self.silence.rounds, UNSEEN_ROUNDS, [0, 1])
+        return np.asarray(age * np.interp(remote, UNSEEN_SPACINGS, [0, 1]))
 
     def _swept(self, belief: Belief) -> Floats:
         """From 0 to 1. A frame lost just now is an everyday thing, but not beside a breach."""

@@ -42,7 +42,7 @@ class Lopsided:
     """The reading at which the sensors are crowded."""
     most: Floats
     """By sensor, its distance from `base` if it held all of the last piece that it was in, or NaN.
-    The unit is the mean distance of all sensors, so that it grows when they do."""
+    While it is silent, this grows in proportion to the sums that are heard."""
 
     @classmethod
     def unknown(cls, count: int) -> Self:
@@ -57,22 +57,30 @@ class Lopsided:
     def for_silent(self) -> float:
         return float(np.interp(self.sign, SIGNS_FOR_SILENT, [0, 1]))
 
-    def reach(self, levels: Floats) -> Floats:
-        """`most` in the channel's unit, given what every sensor is believed to read."""
-        stranger = STRANGER_GAIN * np.fmax.reduce(self.most, initial=1)
-        return np.nan_to_num(self.most, nan=stranger) * float(np.abs(levels - self.base).mean())
+    @property
+    def reach(self) -> Floats:
+        """`most`, for those that were never heard too."""
+        return np.nan_to_num(self.most, nan=STRANGER_GAIN * np.fmax.reduce(self.most, initial=0))
 
     def after(self, probes: Probes, pieces: Rows, levels: Floats) -> Self:
-        """With one more round's pieces. The fewer sensors are in them, the less the sign moves."""
+        """With one more round's pieces, given the `levels` that were believed in the last."""
         if len(pieces) < FEWEST_PIECES:
             return self
         sign, base = _sign_and_base(probes, pieces)
-        if self.sign:
+        if self.sign:  # The fewer sensors are heard, the less it moves.
             rate = pieces.heard.mean() * (SIGN_RISE if sign > self.sign else SIGN_FALL)
             sign = float(self.sign + rate * (sign - self.sign))
-        unit = max(np.abs(levels - base).mean(), probes.scale.step)
-        held = np.abs(pieces.value - base * pieces.size) / unit
-        return type(self)(sign, base, np.where(pieces.heard, held[pieces.row_of], self.most))
+        held = np.abs(pieces.value - base * pieces.size)
+        before = np.abs(pieces.total(levels[pieces.sensor] - base))
+        grown = self.most * _growth(before, held, probes.scale.step)
+        most = np.where(pieces.heard, held[pieces.row_of], grown)
+        return type(self)(sign, base, np.minimum(most, probes.scale.span))
+
+
+def _growth(before: Floats, now: Floats, step: float) -> float:
+    """The median piece may be a dry bed, and the total one steady river. Either can hide a rise."""
+    typical = np.median((now + step) / (before + step))
+    return float(max(typical, (now.sum() + step) / (before.sum() + step)))
 
 
 def _sign_and_base(probes: Probes, pieces: Rows) -> tuple[float, float]:

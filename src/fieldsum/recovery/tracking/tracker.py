@@ -146,7 +146,7 @@ class Tracker:
             habits = habits.with_roughness(weather.roughness, least_noise)
         struck = (self.suspect > SUSPECT_CHECKS - STRUCK_CHECKS) | (weather.local > 0)
         silence = self.silence.after(rounds, roll, stir.change, stir.unwatched, struck)
-        lopsided = self.lopsided.after(probes, sums.pieces(), belief.mean)
+        lopsided = self.lopsided.after(probes, sums.pieces(), self.belief.mean)
         moved = replace(
             self, belief=belief, habits=habits, silence=silence, motion=motion, lopsided=lopsided
         )
