@@ -102,6 +102,7 @@ All were on one 32-core machine that other work kept at a load of 15 to 55.
 | M, seeds 13 and 14 | 4845401 | 80 | **Failed one check:** in seed 13, three rounds heard 1,215 to 1,895 sensors, against 5,191 before. In the same minutes both clusters' simulated fields fell up to 23 rounds behind the clock, presumably starved by other work. The engine [took the slow bases for lost](repairing-routes.md) and moved both areas, which is now mended. The other 17 passed, over 53,696 requests and 26,750 revisions; the worst delay after a single failure was 9.0 s |
 | N, the same | 1e6b53c | 80 | **Passed all 18**, run once after that fix, by its author. One field again fell 9 rounds behind. 51,629 requests and 27,741 revisions; bounds held for 99.6% or more of each kind. The worst delay after a single failure was 7.2 s for writes, 5.4 for reads and 8.9 for answers |
 | O, seeds 21 and 22, `--faults 28` | 81471e9 | 56 | **Passed all 18**, run once by someone who wrote none of the system, at a load of up to 29. 33,826 requests, 2,526 subscriptions and 13,592 revisions; bounds held for 100.0% of each kind. The worst delay after a single failure was 6.2 s for writes, 5.3 for reads and 6.3 for answers |
+| P, seeds 23 and 24, `--faults 28` | a50e59c | 56 | **Passed all 18**, after the last fixes, run once by someone who wrote none of the system, at a load of up to 42. 34,945 requests, 2,483 subscriptions and 16,551 revisions; bounds held for 100.0% of each kind. The worst delay after a single failure was 6.5 s for writes, 5.3 for reads and 3.8 for answers |
 
 Runs A, C, E and F together are 496 faults in which no query or answer was lost or changed. `make chaos SEEDS="1 2 3 4"` repeats
 run C, in a quarter of an hour on about nine cores. `python -m chaos 1 2 3 4 --faults 28` takes ten minutes.

@@ -1,45 +1,39 @@
 # An independent check of every promise
 
-The system has been checked six times, each time by someone who had written none of its code, and who
+The system has been checked seven times, each time by someone who had written none of its code, and who
 started from the five promises, the README and docs/. The sites come from a generator that is not ours, so
 they are not in the repository. Their records were judged by a program that imports none of fieldsum.
 
 ## How things stand
 
-The last check was of 81471e9. Each part ran once, on seeds that had never been used. Six of its sites give
-the same records at 4232ea8; nothing later was checked.
+The last check was of a50e59c, which holds the last fixes. Each part ran once, on seeds that had never been
+used. The sites of the check before it, at 81471e9, were then replayed too.
 
-**No run broke any of the five promises, by the referee.** Two things did fail. On 4 of 496 sites the bound
-for the whole region missed too often in *degraded* answers, which the referee leaves out (H, I and K). And
-late sums can be lost (J).
+**Every part passed: no run broke any of the five promises, and on no site did degraded answers miss too
+often.** That mends H, I and K, though a few bounds of I still miss. Late sums can still be lost (J), and
+reading the fixes found one small gap (L).
 
-| part | size | result at 81471e9 |
+| part | size | result at a50e59c |
 | --- | --- | --- |
-| [the fault test](chaos.md#every-run), run O | 56 faults under load | passed all 18 checks |
-| odd sites and random draws | 239 and 150 | none broke a promise, and three were rightly refused. **On three, degraded answers missed too often** (H, I) |
-| draws with a log-normal channel | 110 more | none broke a promise. **On one, degraded answers missed too often** (K) |
-| the live check | 10 faults | passed all 35 tests, and 2,897 bounds held. **At first it did not start**; [see below](#one-test-was-replaced) |
+| [the fault test](chaos.md#every-run), run P | 56 faults under load | passed all 18 checks |
+| odd sites and random draws | 239 and 150 | passed, and three were rightly refused |
+| draws with a log-normal channel | 122 more | passed |
+| the sites and draws of the check before, less the six largest | 493 | passed, with the four that had failed; the same three were refused |
+| the live check | 10 faults | passed all 34 tests, and 2,971 bounds held |
 | odd requests, a stray datagram, two restores | 16 tests | passed |
 | what operators rely on | 215 tests | passed |
-| `python -m tests.node.swarm 30001 31000` | 1,000 small networks | passed |
-| witnesses, made to work hard | seven runs of 900 sensors | every sum was right, and the busiest sensor sent 2.83 times the median. **Some late sums were lost** (J) |
-| the simulator, by review and a recount | 79,260 receptions, 56,209 transmissions | nothing is free, and nothing became kinder |
+| `python -m tests.node.swarm 31001 31500` | 500 small networks | passed |
+| the simulator, by a recount | 79,260 receptions, 56,209 transmissions | nothing is free, and its code is unchanged |
+
+Not repeated since 81471e9: seven runs of 900 sensors that made witnesses work hard. Every sum was right, the
+busiest sensor sent 2.83 times the median, and they found J.
 
 ### Open findings
 
-**H. An area that has never been heard is counted too surely.** One of two bases was off from the start. For
-eight rounds, until its sensors reached the other, a count of 150 gauges said about 76 ± 64 for the region,
-and the truth was 0. It seems that an area with no sums starts from mid-range, and that its bound does
-not reach the ends, though [the documents](../docs/why-the-bounds-hold.md) allow the whole range for an
-absent area. These answers were degraded, and their figure for the contributors was right. Of that site's
-degraded answers 82% held.
-
-**I. A front that falls on sensors that have just gone silent.** On one site a base was jammed, and half the
-sensors went unheard just as the rain reached them. Three `ok` answers missed in the first round, and
-degraded ones for six more: a map was 13 wrong with a bound of 7.8. Of the degraded answers 77% held. In a
-draw with 40 faults 95% held, where 99% was asked. This is
-[the limit that the README states](the-long-silent.md#what-no-bound-can-know). H and I fail alike at
-535a647.
+**What is left of I.** In the draw with 40 faults, 6 degraded answers still miss the region's bound, where 28
+did. They are two queries in three rounds, with 6 to 8 of their 20 sensors heard. The worst is 30 wrong with
+a bound of 8, which at 81471e9 was 19; why it narrowed was not traced. This is
+[the limit that the README states](the-long-silent.md#what-no-bound-can-know).
 
 **J. What a base overhears can shut out late sums.** This came with [witnesses](witnesses.md). If a root's
 frame is missed, the base passes on whatever it overheard of that branch. The root sends its sums again a
@@ -48,9 +42,10 @@ make no revision. In three runs with restarts, overhearing gained 1,330 readings
 relays cut off on purpose, 2,327 and 757. The worst round had 825 sensors, and would have had 853.
 [The engine's document](../docs/engine.md#revisions) now says so.
 
-**K. A silent sensor on a long tail can outgrow its allowance.** In one log-normal draw, a box with one of
-its 33 sensors unheard was about 570 low with a bound of 440, and missed in most of the last eleven rounds.
-Of the degraded answers 86% held. At 535a647 this draw broke the bound of `ok` answers too.
+**L. Raising `store.raw_days` leaves a file unwatched.** A file of raw sums that has begun to expire is
+never again checked for damage. If sums are then kept for longer, that goes for the rest of the file too,
+and for new sums that are added to it: a byte changed in one went unnoticed. It is the price of the cure
+for a worse fault, by which raising that setting made a healthy disk look damaged.
 
 **A stolen sensor can forge its whole area.** A leaf nine hops out sent the sums of another branch of 15
 sensors, and was believed in 3 of 8 rounds. Relays cannot check what they add. The documents once claimed
@@ -58,14 +53,14 @@ less harm, and now say this.
 
 ### One test was replaced
 
-The live check did not start on its new seed. Its generator had drawn two counts over a basin with no gauge,
+At 81471e9 the live check did not start on its new seed. Its generator had drawn two counts over a basin with no gauge,
 and `up` refuses such a query. No fault had been dealt. The test now requires that refusal, by name, and
 then asks those two of the whole site. Its seed, faults and limits are the same. Another reader found it as
 strict.
 
 No fault test became less strict since 535a647: `chaos/` and the swarm are unchanged. A unit test of a long
 tail was replaced by a harder one, and the old one still passes. Three new unit tests of fears were eased
-from a drift of 0 to 1% of a spread.
+from a drift of 0 to 1% of a spread. Between 81471e9 and a50e59c four tests were added, and none changed.
 
 ## What is claimed
 
@@ -74,15 +69,15 @@ and ten faults kill, pause or wipe bases, workers, API servers and members, some
 reply and webhook call is recorded, and held against the true readings. Letters and numbers point to
 findings.
 
-| claim | from | tried by | at 81471e9 |
+| claim | from | tried by | at a50e59c |
 | --- | --- | --- | --- |
 | Bounds hold over the contributors | promise 1 | sites, draws, live | held; once broken (B, 1) |
-| The region's bound holds, `ok` or `degraded` | reading-an-answer | the same | held for `ok`, once broken (A); **broken for `degraded`** (H, I, K) |
+| The region's bound holds, `ok` or `degraded` | reading-an-answer | the same | held; once broken for `ok` (A) and for `degraded` (H, I, K) |
 | No reading is counted twice | promise 2 | every sum of every site, of the swarm and of the live record | held |
 | Queries and answers survive, and never change | promise 3 | live; the fault test; crashes and cuts of over a day | held |
 | Late data makes a revision | promise 3, engine | the fault test; witnesses | held for a base's backlog, once broken (G); **not always for stranded sums** (J) |
 | A shortfall is marked within two rounds | promise 4 | sites, draws, live | held; once broken (B) |
-| No sensor sends over three times the median | promise 5 | the same; the swarm; witnesses | held, with no slack: 15 sites reached 3.00. Once broken (3 to 6) |
+| No sensor sends over three times the median | promise 5 | the same; the swarm | held, with no slack: 21 sites reached 3.00. Once broken (3 to 6) |
 | No answer lies past a query's end; service resumes in 15 s | engine, operations | the fault test | held; once broken (G) |
 | Totals, quantiles, extremes, `>=`, `AT` and `BETWEEN` are within their bounds | language | live | held |
 | Regions have the stated members; `FOR` and `EVERY` give just their rounds | language | live | held |
@@ -109,7 +104,7 @@ itself; the limits of 1,008 answers and 2,500 area-rounds to a question; a base'
 ### What operators rely on
 
 These run on sites of 100 to 500 sensors, mostly under clients that save, read and follow the feed. All held
-at 81471e9.
+at 81471e9 and at a50e59c.
 
 | claim | tried by | at first, at 535a647 |
 | --- | --- | --- |
@@ -129,8 +124,8 @@ at 81471e9.
 
 A repeat at eeebb34 **failed three of 211**: the sample again, and two timed tests, with four clusters on
 four cores. Beside stuck subscribers a fast one's p99 rose from 0.44 to 1.64 s, and of 136 computations too
-many, only 45 were refused within 3 s. Nothing was changed for those two. They passed at 535a647, 9dfa0e7
-and 81471e9; want of CPU is the likely cause, but was not shown to be. The test of `meta.inf` was changed to
+many, only 45 were refused within 3 s. Nothing was changed for those two. They passed at 535a647, 9dfa0e7,
+81471e9 and a50e59c; want of CPU is the likely cause, but was not shown to be. The test of `meta.inf` was changed to
 follow its cure; another reader found it too lax, and added to it. Five mistakes in the checker's own
 scripts were mended.
 
@@ -169,11 +164,13 @@ region's, and of degraded answers alone.
 | 5f0b8af | sites; draws, three of which its fix was made on | 3 | 239; 150 | 0 | 4; 1 | 0 |
 | 5f0b8af | log-normal draws | 3; 6 | 107; 117 | 0 | 13; 13 | 1, the fourth; 0 |
 | 535a647 | sites and draws, less the six largest, to compare | 12 | 383 | 0 | 9, of which 4 degraded only | 1, the fourth |
-| **81471e9** | sites; draws | 12 | 239; 150 | 0 | 2; 1, degraded only | 0 |
-| **81471e9** | log-normal draws | 12 | 110 | 0 | 1, degraded only | 0 |
+| 81471e9 | sites; draws | 12 | 239; 150 | 0 | 2; 1, degraded only | 0 |
+| 81471e9 | log-normal draws | 12 | 110 | 0 | 1, degraded only | 0 |
+| **a50e59c** | those of 81471e9 less the six largest, with the four that its fixes were made for | 12 | 493 | 0 | 0 | 0 |
+| **a50e59c** | sites; draws; log-normal draws | 13 | 239; 150; 122 | 0 | 0 | 0 |
 
-The live check passed at 9e80b6e, 8846620, f6c453e, dfefc48, 5f0b8af and 818d101, and 2,000 seeds of the
-swarm at dfefc48.
+The live check passed at 9e80b6e, 8846620, f6c453e, dfefc48, 5f0b8af, 818d101 and 81471e9. The swarm passed
+2,000 seeds at dfefc48, and 1,000 at 81471e9.
 
 ### Poor, though no promise is broken
 
@@ -194,6 +191,7 @@ is the weakest part.**
 
 The 380 sites and draws that ran at both commits average 0.74 useful, against 0.75 at 535a647. Some fell
 far: the links that do not exist from 0.64, and two log-normal draws from 0.55 to 0.00 and from 0.62 to 0.13.
+The last fixes cost little: 490 sites and draws average 0.711 at a50e59c, against 0.714 at 81471e9.
 
 A restart can cost 500 to 750 s of listening, and a blackout 2,500 s, against 35 s for ten ordinary hours.
 That is days of a battery's life for each event, but projected from so short a run, the first battery lasts
@@ -233,6 +231,17 @@ with no members stopped `up` without being named.
 [Run J](chaos.md#run-j) has them and their cures. Reading the first two cures left three doubts, which led
 to [a fence](fencing-a-cancellation.md) and to
 [counting gains for each query](which-late-data-is-worth-a-revision.md#gains-that-were-lost).
+
+**H, I and K. Degraded answers missed the region's bound too often,** on 4 of 496 sites at 81471e9. The
+referee leaves that bound out. At a50e59c none misses on three of the sites; the fourth is told above.
+
+- **H. An area that had never been heard was counted by its prior.** A count of 150 gauges said 76 ± 64, and
+  the truth was 0; 82% held. Such an area is now treated as absent.
+- **I. A front fell on sensors that had just gone silent.** With a base jammed 77% held, and in a draw with
+  40 faults 95%, where 99% was asked. Ground far from any sensor heard is now
+  [feared sooner](the-long-silent.md).
+- **K. A silent sensor on a long tail outgrew its allowance.** A box was 570 low with a bound of 440; 86%
+  held. The allowance now [grows with the heard sums](a-long-tail.md).
 
 The first check found these.
 
