@@ -32,7 +32,8 @@ busiest sensor sent 2.83 times the median, and they found J.
 
 **What is left of I.** In the draw with 40 faults, 6 degraded answers still miss the region's bound, where 28
 did. They are two queries in three rounds, with 6 to 8 of their 20 sensors heard. The worst is 30 wrong with
-a bound of 8, which at 81471e9 was 19; why it narrowed was not traced. This is
+a bound of 8, which at 81471e9 was 19; it is a rain gauge's mean, and a whole silent area had gone from dry
+to the top of the range within two rounds. This is
 [the limit that the README states](the-long-silent.md#what-no-bound-can-know).
 
 **J. What a base overhears can shut out late sums.** This came with [witnesses](witnesses.md). If a root's

@@ -115,10 +115,14 @@ the first turn the last two rows as well.
 | all 36 of `regional`, once | not run | 519.1, in 475 s and 2.35 GB |
 | 36 of `storm`, twelve times beside it | not run | 39.3 to 44.1; mean 41.5 |
 
+At a50e59c the day took 146.5, 142.7 and 159.4 CPU-s, and 0.48 GB; the engine's worst round was 0.37 s. All of `regional`
+took 549.6 and 2.5 GB, which is 12.7 times the mean of twelve short runs. Just before, three turns each of 535a647
+and 81471e9 gave 168, 140, 173 and 138, 216, 151: the host's noise hides any difference.
+
 ## Where it stands
 
 The day is inside its 180 CPU-s by about a sixth, if it is compiled beforehand. It was over, at 213,
-in one slow spell before the last change. **The twelve times is missed, at 12.5** (both times it was
+and 216, in two slow spells. **The twelve times is missed, at 12.5 to 12.7** (each time it was
 measured; at dfefc48, 11.8 to 13.2 against each of the twelve short runs), after huge pages, patches
 in turn and prefetching. What is left is probably the cache, but this machine has no counters to
 show it.

@@ -80,7 +80,8 @@ and merging a tenth.
 
 ## Measured again
 
-All these runs play frames recorded at d5534cf. Every answer was within its bound, and the engine took 10.2 GB.
+All but the last of these runs play frames recorded at d5534cf. Every answer was within its bound, and the engine
+took 10.2 to 10.7 GB.
 
 | p99, seconds | round 0 | round 1 | later rounds | worker killed | leader killed |
 | --- | --- | --- | --- | --- | --- |
@@ -89,8 +90,10 @@ All these runs play frames recorded at d5534cf. Every answer was within its boun
 | 617b63e, again | 3.0 | 1.9 | 2.3 to 2.7 | 5.3 | 7.5 |
 | 535a647, traced, on a busy machine | 4.4 | 3.7 | 3.1 to 3.9 | 7.7 | 9.2 |
 | 7a3e04c | 2.3 | 2.5 | 1.8 to 2.3 | 5.5 | 5.0 |
+| a50e59c, recorded afresh | 3.0 | 2.3 | 1.5 to 2.1 | 5.6 | 6.9 |
 
-At 617b63e, 16 workers did 77.6 area-rounds a second; four were not timed again.
+At 617b63e, 16 workers did 77.6 area-rounds a second; four were not timed again. At a50e59c four did 41.1 and
+sixteen 105.5, timed once with up to two other cores busy. Both are faster than before, but **the ratio is 2.57, under the 3**.
 
 ### The slow first rounds
 

@@ -74,3 +74,6 @@ to 29 on 32 cores):
 
 Memory is inside 1 GB, but with little to spare: the peak was 807 MB before, and we have not looked for why it
 rose. At least 95 reads in 100 are inside 200 ms, and the slowest week of the map is not.
+
+At a50e59c, on a quieter machine and with every core, the peak was 985 MB, while restoring. A week of any query took
+49 ms at the median and 96 at worst, and of the map 73 and 122.

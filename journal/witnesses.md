@@ -74,6 +74,20 @@ The chosen row against the first:
 | 32 other sites of many shapes and faults, mean: counts; all answers | .67; .84 | .72; .86 |
 | the same: first battery | 8.5 | 8.6 |
 
+## The price at 30% loss
+
+We judged the years at 20% loss only. [The race](../docs/peers.md), run again afterwards, showed the rest:
+
+| first battery, years | 10% loss | 20% | 30% |
+| --- | --- | --- | --- |
+| 40 queries, dfefc48 and a50e59c | 13.4, 11.8 | 10.6, 11.1 | 8.7, 7.0 |
+| 400 queries | 10.4, 10.4 | 10.1, 9.9 | 7.2, 4.8 |
+
+On the last course, `benchmarks.charge` puts it down to one relay, which now spends 13.3 mC a round on repeats
+where it spent 6.7. The next busiest sensors spend about 7% more. With a true survey and perfect crystals nothing
+is lost (7.9, 8.1), so it may be asked every round across a link that is not as surveyed. **That is not
+traced, nor mended.**
+
 ## Not solved
 
 - About twelve rounds of `faults` are lost whatever the relays do: a base or its backhaul is down, a
