@@ -44,3 +44,6 @@ folder, Debian's Python 3.11.2, and two cores of a busy machine.
 At 704bca4, in a fresh clone, with an empty home folder, not as root, and on two cores of a busy
 machine. `make demo` gave its first answer after 45 s, accepted the README's three queries, and left
 nothing running after Ctrl-C. `make test` took 7 minutes, and all 935 tests passed.
+
+At 46a855d, in the same way, `make demo` gave its first answer after 29 s, installing included. The README's three
+queries were accepted, Ctrl-C left nothing running, and `make test` passed all 1,007 tests in four and a half minutes.
