@@ -48,7 +48,7 @@ class _IndependentErrors:
                 ids = sensors[carries[sensors]]
                 rows = Rows.of(equations[area][name], ids)
                 sums = rows.only(np.isnan(rows.threshold))
-                piece = sums.pieces().row_of
+                piece = sums.pieces.row_of
                 self.heard[name][ids] = sums.heard
                 self.piece[name][ids] = np.where(piece < 0, -1, piece + area * len(carries))
                 if len(sums) > 2:
@@ -107,7 +107,7 @@ class DesignBased(_IndependentErrors):
     """
 
     def rebuild(self, before, xy, sums):
-        pieces = sums.pieces()
+        pieces = sums.pieces
         means, heard = pieces.value / pieces.size, pieces.heard
         zones, zone = np.unique(pieces.zone, return_inverse=True)
         zone_mean = np.bincount(zone, pieces.value) / np.bincount(zone, pieces.size)

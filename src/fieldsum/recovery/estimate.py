@@ -42,8 +42,8 @@ class Estimate:
     heard: Flags
     pieces: Rows
     tallies: Rows
-    is_guess: bool = False
-    """No reading of this channel has ever been heard in the area, so no answer may rest on it."""
+    is_guess: bool
+    """It rests on no sum, of this round or any before, and on no tally. No answer may use it."""
 
     @cached_property
     def sigma(self) -> Floats:

@@ -77,6 +77,7 @@ class Rows:
         """For each sensor, an equal share of its row's amount, or 0."""
         return np.asarray(np.append(by_row / self.size, 0)[self.row_of])
 
+    @cached_property
     def pieces(self) -> Self:
         """Rows that are plain totals, no two of which share a sensor."""
         plain = self.only(self.total(self.coefficient != 1) == 0)

@@ -1,6 +1,6 @@
 """One channel of one area through time: its tracker, its recent past, and its checkpoint."""
 
-from dataclasses import fields, replace
+from dataclasses import fields
 from typing import Any
 
 import numpy as np
@@ -54,8 +54,6 @@ class Series:
         if self._tracker or estimate.heard.any():
             self._tracker = tracker
             self._forecasts[round_] = forecast
-        else:
-            estimate = _as_guess(estimate)
         self._round = round_
         for old in [r for r in self._forecasts if r <= round_ - REMEMBERED_ROUNDS]:
             del self._forecasts[old]
@@ -66,9 +64,9 @@ class Series:
         sums, tallies, roll = self._read(equations)
         if self._tracker and round_ in self._forecasts:
             tracker = self._tracker.rewound(self._forecasts[round_])
-            return tracker.step(sums, tallies, roll, 1, NO_OMENS)[1]
-        estimate = Tracker.start(self._probes, sums).step(sums, tallies, roll, 1, NO_OMENS)[1]
-        return estimate if estimate.heard.any() else _as_guess(estimate)
+        else:
+            tracker = Tracker.start(self._probes, sums)
+        return tracker.step(sums, tallies, roll, 1, NO_OMENS)[1]
 
     def _read(self, equations: Equations | None) -> tuple[Rows, Rows, RollCall]:
         """The sums of readings, the tallies, and who answered."""
@@ -111,11 +109,6 @@ class Series:
         )
         for round_, forecast in zip(arrays["forecast_rounds"], arrays["forecasts"], strict=True):
             self._forecasts[int(round_)] = Forecast(*forecast)
-
-
-def _as_guess(estimate: Estimate) -> Estimate:
-    """Of an estimate with no past and no sum. A tally still says something."""
-    return replace(estimate, is_guess=not len(estimate.tallies))
 
 
 def _parts(kind: Any, arrays: dict[str, NDArray[Any]]) -> dict[str, Any]:

@@ -106,7 +106,7 @@ class Threshold:
         scale, tallies = estimate.scale, estimate.tallies
         # A tally's threshold is the reading half a step below its edge, give or take rounding.
         same = np.floor((tallies.threshold - edge) / scale.step + 1e-3 + 0.5) == 0
-        self._tallies = tallies.only(same).pieces()
+        self._tallies = tallies.only(same).pieces
         self.heard = estimate.heard | self._tallies.heard
         marginals = Marginals.of(estimate, np.arange(len(estimate.mean)), confidence)
         self._read = (marginals.presence > 0) | self.heard

@@ -50,6 +50,7 @@ class Habits:
     evidence: float = 0.0
     """How many unseen sums the variances have been checked against, of late."""
     age: float = 0.0
+    """The rounds in which any sum was heard."""
     watched: float = 0.0
     """Readings heard of late. The next two count the jumps among them, and add their squares."""
     jumps: float = 0.0

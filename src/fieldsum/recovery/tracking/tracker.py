@@ -74,7 +74,7 @@ class Tracker:
     @classmethod
     def start(cls, probes: Probes, sums: Rows) -> Self:
         """A tracker that knows only what these first sums suggest."""
-        count, guess = len(probes), first_guess(sums.pieces(), probes.scale)
+        count, guess = len(probes), first_guess(sums.pieces, probes.scale)
         belief = Belief.independent(np.full(count, guess.mean), np.full(count, guess.own))
         belief = belief.ready_for(sums)
         belief = belief.loosened(0.0, guess.shared * probes.likeness(belief.blocks))
@@ -146,7 +146,7 @@ class Tracker:
             habits = habits.with_roughness(weather.roughness, least_noise)
         struck = (self.suspect > SUSPECT_CHECKS - STRUCK_CHECKS) | (weather.local > 0)
         silence = self.silence.after(rounds, roll, stir.change, stir.unwatched, struck)
-        lopsided = self.lopsided.after(probes, sums.pieces(), self.belief.mean)
+        lopsided = self.lopsided.after(probes, sums.pieces, self.belief.mean)
         moved = replace(
             self, belief=belief, habits=habits, silence=silence, motion=motion, lopsided=lopsided
         )
@@ -206,7 +206,7 @@ class Tracker:
         fears: Fears,
     ) -> Estimate:
         """`known` is the belief about the readings, once it has learnt from the sums."""
-        caution, unseen, pieces = self.habits.caution, self.motion.unseen, sums.pieces()
+        caution, unseen, pieces = self.habits.caution, self.motion.unseen, sums.pieces
         known = replace(
             known, covariance=known.covariance * caution**2 + known.blocks.outer(unseen)
         )
@@ -226,4 +226,5 @@ class Tracker:
             heard=sums.heard,
             pieces=pieces,
             tallies=tallies,
+            is_guess=not self.habits.age and not len(tallies),
         )
