@@ -22,11 +22,11 @@ class Hardware(Board, Protocol):
     def send(self, send: Send) -> None:
         """Queue a frame for its time, and return at once."""
 
-    def wait(self, listen: tuple[Listen, ...], wake_us: int) -> tuple[int, bytes] | None:
+    def wait(self, listen: tuple[Listen, ...], wake_us: int) -> tuple[int, bytes, int] | None:
         """Sleep until `wake_us`, with the receiver on in these windows only, and return None.
 
-        If a frame with a good CRC ends first, return when it started, and its bytes. A frame that
-        is still arriving at `wake_us` must not be dropped: the next call returns it.
+        If a frame with a good CRC ends first, return when it started, its bytes, and its SNR in
+        whole dB. A frame that is still arriving at `wake_us` must not be dropped: the next call returns it.
         """
 
     def restart(self) -> None:
@@ -46,5 +46,5 @@ def run(provisioning: Provisioning, hardware: Hardware) -> None:
             if heard is None:
                 following = sensor.wake(hardware.now_us())
             else:
-                following = sensor.hear(hardware.now_us(), heard[0], heard[1])
+                following = sensor.hear(hardware.now_us(), heard[0], heard[1], heard[2])
         step = following

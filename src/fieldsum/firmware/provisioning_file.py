@@ -15,7 +15,7 @@ _SENSOR = ("sensor", "channels", "exact")
 _SETTINGS = (
     "seed",
     "round_us",
-    "slot_gap",
+    "rounds_per_reading",
     "frequencies",
     "max_frame_bytes",
     "frame_us",
@@ -24,7 +24,7 @@ _SETTINGS = (
 )
 _CHARGES = ("send_ua", "listen_ua", "sleep_na", "sample_uc", "battery_mah", "wake_uc", "frame_uc")
 _GRID = ("steps", "cell_steps", "cuts")
-_PLACE = ("parent", "slot", "children", "neighbours", "members")
+_PLACE = ("parent", "parent_slot", "slot", "hops", "base", "children", "neighbours")
 
 
 def encode(provisioning: Provisioning) -> str:
@@ -48,7 +48,7 @@ def decode(text: str) -> Provisioning:
     grids = [Grid(g["steps"], g["cell_steps"], tuple(g["cuts"])) for g in shared["grids"]]
     shared["grids"], shared["charges"] = tuple(grids), Charges(**shared["charges"])
     fields["key"], fields["settings"] = bytes.fromhex(fields["key"]), Settings(**shared)
-    fields["place"] = fields["place"] and _place(fields["place"])
+    fields["place"] = fields["place"] and Place(**fields["place"])
     return Provisioning(**fields)
 
 
@@ -60,11 +60,3 @@ def load() -> Provisioning:
 
 def _fields(source: object, names: tuple[str, ...]) -> dict[str, Any]:
     return {name: getattr(source, name) for name in names}
-
-
-def _place(fields: dict[str, Any]) -> Place:
-    children = [tuple(child) for child in fields["children"]]
-    neighbours = [tuple(neighbour) for neighbour in fields["neighbours"]]
-    place = Place(fields["parent"], fields["slot"], children, neighbours)
-    place.members = fields["members"]
-    return place

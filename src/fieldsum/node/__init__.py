@@ -2,12 +2,13 @@
 
 docs/network.md explains the protocol. Begin with `sensor`, which ties these together:
 
-mac, clock, budget      the radio's windows and timers, network time, and the limit on messages
-uplink, children        the two ends of a link: a message, its NACKs and its retransmissions
-aggregator              the readings and sums inside a message
-neighbours, overhearing link estimation, and repeating a neighbour's message for it
-routing, objective      the state machine, and which parent is best
-joining, beacons        join requests, and when to send a beacon; `control` builds those frames
-search                  finding the network with no clock, or no route
-upkeep, flash           the charge meter, health reports, and what survives a restart
+mac, clock, budget          the radio's windows and timers, network time, and the limit on messages
+link                        a message, its NACKs and its repeats, as all three parties see them
+uplink, children, helping   those parties: the child, the parent and a helper
+aggregator                  the readings and sums inside a message
+neighbours                  link estimation
+routing, objective          the state machine, and which parent and helpers are best
+control                     join requests, beacons and updates
+search                      finding the time
+upkeep                      the charge meter, health reports and the flash
 """

@@ -1,79 +1,60 @@
 """Limit what a node sends in any hour.
 
-No sensor may send more than three times the median sensor's messages. A lightly loaded sensor sends
-each message twice, whatever its state, and those sensors are always the majority (`sends_twice`).
-So the median is at least two messages a round, and a sensor that keeps under six keeps the promise
-without knowing anything about the others. Part of that allowance is held back for the hour after a
-restart, when a sensor cannot know what it has already sent.
+No sensor may send more than three times the median sensor's messages. Every sensor, whatever its
+state, sends a message in each round and a beacon in every third, so the median is at least that
+many. A sensor that keeps under three times as many keeps the promise without knowing anything of
+the others. What is left after its scheduled frames are its **extras**: NACKs, repeats and joins.
+A few are held back for the hour after a restart, when a sensor cannot know what it has sent.
 
-The edge of an hour can fall between a message and its copy, so the median may be one short. With
-few rounds in an hour that matters. Every frame is therefore also held to a **ceiling** of three
-times that lower median, even at the cost of the round's own message.
-
-A sender says how important a frame is by a **reserve**: the share of the hour's allowance, in
+A sender says how important a frame is by a **reserve**: the share of the hour's extras, in
 twelfths, that must be left for more important ones.
 """
 
 from typing import Final
 
 from fieldsum.protocol.hardware import DUTY_US
-
-HOUR_US: Final = 3_600_000_000
+from fieldsum.protocol.schedule import BEACON_ROUNDS, HOUR_US, Schedule
 
 SCHEDULED: Final = -1
-"""The round's message and its copy, for which room is always kept."""
+"""The round's message and the beacon, for which room is always kept."""
 ESSENTIAL: Final = 0
 IMPORTANT: Final = 2
 USEFUL: Final = 4
 OPTIONAL: Final = 6
 
-_COPIES: Final = 2
-_AMPLE_ROUNDS: Final = 4
-"""With this many in an hour, a sensor that keeps its slot hardly ever meets the ceiling."""
+FEWEST_EXTRAS: Final = 2
 _MARGIN_US: Final = 1_000_000
+_RESTART_SHARE: Final = 6
+"""One extra in so many is held back for a restart."""
 
 
-def sends_twice(load: int, hops: int) -> bool:
-    """Return whether a sensor repeats its message unasked, which spares its parent most NACKs.
-
-    A long message is cheaper to send again only when asked. A sensor that is let off has more
-    descendants than it has ancestors and itself, so fewer than half of any tree are let off.
-    """
-    return load <= hops + 2
+def _in_an_hour(period_us: int, jitter_us: int) -> tuple[int, int]:
+    """Return the fewest and the most frames in an hour, of one that is sent in every period."""
+    if HOUR_US % period_us == 0:  # The schedule's jitter repeats every hour.
+        return HOUR_US // period_us, HOUR_US // period_us
+    return (HOUR_US - jitter_us) // period_us, (HOUR_US + jitter_us) // period_us + 1
 
 
-def _rounds_touched(round_us: int) -> int:
-    """Return the most rounds that one hour can overlap. A slot that moves can use them all."""
-    return (HOUR_US + round_us - 1) // round_us + 1
-
-
-def _count_last_hour(times_us: list[int], now_us: int) -> int:
-    """Drop the times that are over an hour old, and count the rest."""
-    while times_us and times_us[0] < now_us - HOUR_US - _MARGIN_US:
-        times_us.pop(0)
-    return len(times_us)
+def scheduled_frames(schedule: Schedule) -> tuple[int, int]:
+    """Return the fewest and the most scheduled frames that a sensor sends in an hour."""
+    data = _in_an_hour(schedule.round_us, schedule.jitter_us)
+    beacons = _in_an_hour(BEACON_ROUNDS * schedule.round_us, schedule.control_us)
+    return data[0] + beacons[0], data[1] + beacons[1] + 1  # A move to an earlier slot adds one.
 
 
 class Budget:
     """A sensor's budget, which is counted in messages."""
 
-    def __init__(self, round_us: int) -> None:
-        rounds = HOUR_US // round_us
-        self._ceiling = 3 * (_COPIES * rounds - 1)
-        self._sent_us: list[int] = []
-        spare = _COPIES * (3 * rounds - _rounds_touched(round_us))
-        if rounds < _AMPLE_ROUNDS:
-            spare = max(1, self._ceiling - _COPIES * (rounds + 1))
-        self._credit_kept = 1 if spare > 3 else 0
-        """From one round to the next. It can bring a copy forgone before an hour into that hour."""
-        spare -= self._credit_kept
-        self._after_restart = spare // 6
+    def __init__(self, schedule: Schedule) -> None:
+        fewest, most = scheduled_frames(schedule)
+        spare = 3 * (fewest + FEWEST_EXTRAS) - most
+        self._round_us = schedule.round_us
+        self._latest_us: list[int] = []
+        """When the last few extras were sent."""
+        self._after_restart = spare // _RESTART_SHARE
         self.extras = spare - self._after_restart
         """Messages in an hour, beyond the scheduled ones."""
         self._spent_us: list[int] = []
-        self._round = -1
-        self._scheduled_left = 0
-        self._credit = 0
 
     def assume_spent(self, now_us: int) -> None:
         """Count the hour that a restart has erased as spent, but for the part held back.
@@ -86,41 +67,42 @@ class Budget:
 
     def left(self, now_us: int) -> int:
         """Return how many extra messages may still be sent."""
-        return self.extras - _count_last_hour(self._spent_us, now_us)
+        spent_us = self._spent_us
+        while spent_us and spent_us[0] < now_us - HOUR_US - _MARGIN_US:
+            spent_us.pop(0)
+        return self.extras - len(spent_us)
 
     def allows(self, now_us: int, reserve: int) -> bool:
-        return 12 * self.left(now_us) > max(0, reserve) * self.extras
-
-    def forgo_copy(self) -> None:
-        """Let the next important frame take the place of a copy that is not sent."""
-        if self._scheduled_left:
-            self._scheduled_left, self._credit = 0, 1
+        return 12 * self.left(now_us) > reserve * self.extras
 
     def spend(self, at_us: int, round_: int, air_us: int, reserve: int) -> bool:
         """Count a frame that is to be sent at `at_us`, or return False if it may not be."""
-        if round_ != self._round:
-            self._round, self._scheduled_left = round_, _COPIES
-            self._credit = min(self._credit, self._credit_kept)
-        if _count_last_hour(self._sent_us, at_us) >= self._ceiling:
-            return False
-        if reserve == SCHEDULED and self._scheduled_left:
-            self._scheduled_left -= 1
-        elif self._credit and reserve <= IMPORTANT:
-            self._credit -= 1
-        elif self.allows(at_us, reserve):
+        if reserve != SCHEDULED:
+            if not self.allows(at_us, reserve):
+                return False
             self._spent_us.append(at_us)
-        else:
-            return False
-        self._sent_us.append(at_us)
+            self._latest_us = self._latest_us[1:] + [at_us]  # noqa: RUF005
         return True
+
+    def begin(self, now_us: int) -> None:
+        """Start to count, as if the extras of the last hour had been evenly spaced."""
+        self._latest_us = [now_us - each * self._round_us for each in range(FEWEST_EXTRAS, 0, -1)]
+
+    def is_idle(self, next_us: int) -> bool:
+        """Return whether some hour will hold too few extras, unless one is sent before `next_us`."""
+        for index, at_us in enumerate(self._latest_us):
+            if at_us + HOUR_US + _MARGIN_US < next_us + index * self._round_us:
+                return True
+        return False
 
 
 class AirtimeBudget(Budget):
     """A base's budget. It has no battery, and is limited only by the legal duty cycle."""
 
-    def __init__(self, round_us: int) -> None:
-        super().__init__(round_us)
-        self._allowed_us = DUTY_US * 9 // 10 // _rounds_touched(round_us)
+    def __init__(self, schedule: Schedule) -> None:
+        super().__init__(schedule)
+        self._allowed_us = DUTY_US * 9 // 10 // (HOUR_US // schedule.round_us + 2)
+        self._round = -1
         self._used_us = 0
 
     def allows(self, now_us: int, reserve: int) -> bool:
@@ -130,7 +112,7 @@ class AirtimeBudget(Budget):
         """Share the hour equally between its rounds, so that a restart cannot overspend it."""
         if round_ != self._round:
             self._round, self._used_us = round_, 0
-        allowed_us = self._allowed_us * (10 - reserve) // 12
+        allowed_us = self._allowed_us * (11 - reserve) // 12
         if reserve != SCHEDULED and self._used_us + air_us > allowed_us:
             return False
         self._used_us += air_us

@@ -1,54 +1,393 @@
-"""The control frames that any node with a route sends, sensor or base: beacons and accepts."""
+"""The control phase of a round: join requests, beacons and updates.
 
-from fieldsum.node.budget import ESSENTIAL
+A **beacon** goes out in every third round, for any neighbour that cares to listen. An **update**
+goes out only when the children should not wait for news, and they always listen for it. An update
+from a sensor that has just gained a route is an **invitation**: its detached neighbours join it in
+the same step, and invite in the next. One exchange, a join request and its answer, makes every
+change of parent.
+"""
+
+from typing import Final
+
+from fieldsum.node import mac as radio
+from fieldsum.node.aggregator import Aggregator
+from fieldsum.node.budget import ESSENTIAL, IMPORTANT, SCHEDULED, USEFUL
+from fieldsum.node.children import Children
+from fieldsum.node.helping import Helping, helper_hint
 from fieldsum.node.mac import ANY_FRAME, Mac
+from fieldsum.node.neighbours import MAX_NEIGHBOURS, Neighbour, Neighbours, filter_of
+from fieldsum.node.objective import CHILD_WEIGHT
+from fieldsum.node.routing import ATTACHED, DETACHED, Routing
+from fieldsum.node.uplink import Uplink
 from fieldsum.protocol import frames
-from fieldsum.protocol.frames import Beacon, Header, Join
-from fieldsum.protocol.schedule import LEAD_US, RENDEZVOUS, choice
+from fieldsum.protocol.frames import Beacon, Join, Status
+from fieldsum.protocol.keys import TAG_BYTES
+from fieldsum.protocol.schedule import (
+    BEACON_ROUNDS,
+    INVITED_CELLS,
+    JOIN_CELLS,
+    LEAD_US,
+    UPDATE_COPIES,
+    choice,
+    has_beacon,
+)
 
-SOLICITATION_POSITIONS = 4
-"""Those who answer a solicitation each take one of these at random."""
+_SCAN_ROUNDS: Final = 2 * BEACON_ROUNDS
+"""A sensor that has just found the time listens to all beacons for so long."""
+_SAMPLED_BEACONS: Final = 9
+"""The neighbours' beacons that an idle sensor listens to in three rounds, beside those it must."""
+_EAGER_ROUNDS: Final = 12
+_EAGER_NEIGHBOURS: Final = 18
+"""A sensor that is newly detached listens for invitations from so many, for so long."""
+_PATIENT_LISTEN_US: Final = 1_500_000
+"""Later it spends this in a round on invitations, and the next on scanning."""
+_PATIENT_SCAN_US: Final = 2_000_000
+_GOSSIP_ODDS: Final = 2
+_JOINS_A_ROUND: Final = 2
+_CANDIDATES: Final = 4
+_MOST_VERDICTS: Final = 8
+_JOIN_GUARD_US: Final = 8_000
+_URGENT_FEEDBACK_LOAD: Final = 16
+_LOAD_PER_BUSY: Final = 32
+_SAMPLE, _GOSSIP, _SLICE, _CELL = range(10, 14)
 
 
-def send_beacon(
-    mac: Mac, kind: int, header: Header, frequency: int, at_us: int, reserve: int
-) -> bool:
-    """Send a beacon at about `at_us`. After an invitation, listen for join requests."""
-    at_ms, at_us = _next_millisecond(mac, at_us)
-    body = Beacon(kind, mac.node, mac.round, at_ms, header).encode()
-    if not mac.send(frequency, 0, body, at_us, reserve):
-        return False
-    if kind == frames.INVITATION:
-        half_us = mac.schedule.invitation_us // 2
-        frequency = mac.schedule.join_frequency(mac.node, mac.round)
-        mac.expect(ANY_FRAME, 0, 0, frequency, at_us + mac.schedule.reply_us + half_us, half_us)
-    return True
+class Control:
+    def __init__(
+        self,
+        mac: Mac,
+        neighbours: Neighbours,
+        children: Children,
+        routing: Routing,
+        uplink: Uplink,
+        helping: Helping,
+        aggregator: Aggregator,
+    ) -> None:
+        self._mac = mac
+        self._neighbours = neighbours
+        self._children = children
+        self._routing = routing
+        self._uplink = uplink
+        self._helping = helping
+        self._aggregator = aggregator
+        self._scans_left = 0
+        self._asked: list[int] = []
+        """In this round."""
+        self._asked_slot = 0
+        self._verdicts: list[tuple[int, int]] = []
+        self._answer_us = 0
+        self._awaited: Neighbour | None = None
+        self._inviters: list[int] = []
+        self._told_hops = 0
+        """The depth at which the children listen for its update."""
+
+    def note_time_found(self) -> None:
+        self._scans_left = _SCAN_ROUNDS
+
+    def on_timer(self, timer: int, peer: int, detail: int) -> None:
+        if timer == radio.CHOOSE_PARENT:
+            self.choose_parent()
+        elif timer == radio.SEND_JOIN:
+            self.send_join(peer, detail)
+        elif timer == radio.SEND_ANSWER:
+            self.send_answer()
+        elif timer == radio.JOINS_OVER:
+            self.begin_beacons()
+        elif timer == radio.CHOOSE_INVITER:
+            self.choose_inviter()
+        elif timer == radio.SEND_UPDATE:
+            self.send_update(detail)
+        else:
+            self.send_beacon()
+
+    def begin_round(self) -> None:
+        mac, routing, schedule = self._mac, self._routing, self._mac.schedule
+        self._asked, self._inviters, self._verdicts = [], [], []
+        self._told_hops = routing.route.hops
+        if routing.has_route():
+            cells = JOIN_CELLS if self._neighbours.any_detached() else 1
+            self._listen_for_joins(schedule.join_us(mac.node, mac.round), cells, JOIN_CELLS)
+        mac.set_timer(mac.now_us, radio.CHOOSE_PARENT)
+        mac.set_timer(
+            mac.clock.local_us(schedule.step_us(0, mac.round)) - LEAD_US, radio.JOINS_OVER
+        )
+        if has_beacon(mac.node, mac.round):
+            mac.reserved_us = mac.clock.local_us(schedule.beacon_us(mac.node, mac.round))
+            mac.set_timer(mac.reserved_us - LEAD_US, radio.SEND_BEACON)
+
+    def begin_beacons(self) -> None:
+        """Plan the rest of the control phase, now that the join requests are over."""
+        mac, routing = self._mac, self._routing
+        routing.give_up_if_alone()
+        self.plan_update()
+        self._listen_for_beacons()
+        if routing.parent is not None:
+            self._listen_for_update(routing.parent, UPDATE_COPIES)
+        if routing.state == DETACHED and not self._scans_left:
+            self.listen_for_invitations()
+
+    def end(self) -> None:
+        """Count the beacons that did not come."""
+        routing, parent = self._routing, self._routing.parent
+        if parent is not None and parent.is_due and routing.misses and routing.has_route():
+            routing.note_silence()
+        self._neighbours.close_round(routing.kept())
+
+    # Joining.
+
+    def choose_parent(self) -> None:
+        """Plan a join request to the best candidate whose cells are still to come."""
+        mac, routing, schedule = self._mac, self._routing, self._mac.schedule
+        if self._awaited is not None:
+            routing.note_unanswered(self._awaited)
+            self._awaited = None
+        if len(self._asked) >= (1 if routing.state == ATTACHED else _JOINS_A_ROUND):
+            return
+        draw = choice(mac.node, mac.round, _CELL + len(self._asked), 1 << 16)
+        is_known = not routing.has_route() and mac.round > routing.changed_round + BEACON_ROUNDS
+        for each in routing.candidates()[:_CANDIDATES]:
+            if each.is_base():
+                is_planned = self._plan_join(each, schedule.join_us(draw, mac.round), 0, 1)
+            else:
+                first_us, cell = schedule.join_us(each.node, mac.round), draw % JOIN_CELLS
+                is_planned = self._plan_join(each, first_us, cell if is_known else 0, JOIN_CELLS)
+            if is_planned:
+                return
+
+    def choose_inviter(self) -> None:
+        """Plan a join request to the best of those that have sent an invitation in this step."""
+        mac, inviters, self._inviters = self._mac, self._inviters, []
+        for each in self._routing.candidates() if self._routing.state == DETACHED else []:
+            if each.node in inviters and each.status is not None:
+                first_us = mac.schedule.invited_us(each.node, each.status.route.hops, mac.round)
+                cell = choice(mac.node + each.node, mac.round, _CELL, INVITED_CELLS)
+                self._plan_join(each, first_us, cell, INVITED_CELLS)
+                return
+
+    def _plan_join(self, neighbour: Neighbour, first_us: int, cell: int, cells: int) -> bool:
+        mac = self._mac
+        at_us = mac.clock.local_us(first_us + cell * mac.schedule.cell_us) - LEAD_US
+        if at_us >= mac.now_us:
+            mac.set_timer(at_us, radio.SEND_JOIN, neighbour.node, cells - cell)
+        return at_us >= mac.now_us
+
+    def send_join(self, node: int, cells_left: int) -> None:
+        """Send a join request, and listen for the answer that follows the last cell."""
+        mac, routing, schedule = self._mac, self._routing, self._mac.schedule
+        at_us, frequency = mac.now_us + LEAD_US, schedule.control_frequency(node, mac.round)
+        self._asked.append(node)
+        self._asked_slot = routing.slot_to_ask_for()
+        request = Join(mac.node, self._asked_slot, routing.state != ATTACHED)
+        if mac.send(frequency, node, request.encode(), at_us, ESSENTIAL):
+            at_us += answer_delay_us(mac, cells_left)
+            mac.expect(radio.JOIN_ANSWER, node, 0, frequency, at_us, self._join_guard_us())
+            if at_us < mac.clock.local_us(schedule.step_us(0, mac.round)):
+                self._awaited = self._neighbours.all.get(node)
+                mac.set_timer(at_us + schedule.reply_us, radio.CHOOSE_PARENT)
+
+    def hear_answer(self, neighbour: Neighbour, verdict: int) -> None:
+        """Take the answer to a join request. The neighbour's status is the one that it gave."""
+        routing, self._awaited = self._routing, None
+        if verdict <= frames.REFUSED:
+            routing.note_refused(neighbour, verdict == frames.REFUSED)
+            return
+        if verdict == frames.ADOPTED or neighbour is not routing.parent:
+            self._uplink.membership.reset()
+        if neighbour is not routing.parent:
+            self._aggregator.note_new_parent()
+        routing.adopt(neighbour, self._asked_slot)
+        self._mac.cancel_timer(radio.CHOOSE_PARENT)
+        self.plan_update()
+
+    def hear_join(self, started_us: int, frame: bytes) -> None:
+        mac, routing = self._mac, self._routing
+        request, parent = read_join(mac, frame), routing.parent
+        is_in_time = started_us < self._answer_us - LEAD_US
+        if request is None or not is_in_time or not mac.budget.allows(mac.now_us, ESSENTIAL):
+            return
+        verdict = frames.REFUSED
+        if routing.has_route() and parent is not None and parent.node != request.sender:
+            has_room = routing.has_room(request.is_urgent)
+            verdict = self._children.admit(request, routing.slot, has_room)
+        self.discover(request.sender)
+        if not self._verdicts:
+            mac.set_timer(self._answer_us - LEAD_US, radio.SEND_ANSWER)
+        self._verdicts.append((request.sender, verdict))
+
+    def send_answer(self) -> None:
+        mac, verdicts, self._verdicts = self._mac, self._verdicts, []
+        send_answer(mac, mac.now_us + LEAD_US, self.status(), verdicts)
+
+    def _listen_for_joins(self, first_us: int, open_cells: int, cells: int) -> None:
+        mac, guard_us, cell_us = self._mac, self._join_guard_us(), self._mac.schedule.cell_us
+        frequency = mac.schedule.control_frequency(mac.node, mac.round)
+        first_us = mac.clock.local_us(first_us)
+        if 4 * guard_us < cell_us:
+            mac.expect(ANY_FRAME, 0, 0, frequency, first_us, guard_us, open_cells, cell_us)
+        else:
+            half_us = (open_cells - 1) * cell_us // 2
+            mac.expect(ANY_FRAME, 0, 0, frequency, first_us + half_us, half_us + guard_us)
+        self._answer_us = first_us + answer_delay_us(mac, cells)
+
+    def _join_guard_us(self) -> int:
+        return _JOIN_GUARD_US + 2 * self._mac.clock.uncertainty_us(self._mac.now_us)
+
+    # Beacons.
+
+    def status(self) -> Status:
+        status, mac = self._routing.status(), self._mac
+        busy = len(self._helping.wards) + status.weight // _LOAD_PER_BUSY
+        is_spent = not mac.budget.allows(mac.now_us, USEFUL)
+        status.busy = frames.MAX_BUSY if is_spent else min(frames.MAX_BUSY, busy)
+        status.feedback = self._aggregator.feedback()
+        return status
+
+    def send_beacon(self) -> None:
+        mac, routing = self._mac, self._routing
+        routing.choose_helpers()
+        helpers = routing.helpers if routing.has_route() else []
+        self._uplink.seats = 1 + len(helpers)
+        send_beacon(mac, self.status(), self._neighbours, helpers)
+
+    def discover(self, node: int) -> Neighbour | None:
+        mac = self._mac
+        if node in self._neighbours.all:
+            return self._neighbours.all[node]
+        return self._neighbours.discover(
+            node, _JOIN_GUARD_US + mac.clock.error_us, self._routing.kept()
+        )
+
+    def note_gossip(self, node: int) -> None:
+        """Try a neighbour's neighbour, if there is room for it, and else now and then."""
+        mac = self._mac
+        is_roomy = len(self._neighbours.all) < MAX_NEIGHBOURS
+        if choice(node + mac.node, mac.round, _GOSSIP, _GOSSIP_ODDS * (1 if is_roomy else 4)) == 0:
+            self.discover(node)
+
+    def _listen_for_beacons(self) -> None:
+        """Listen for the beacons that it depends on, and for a sample of the others."""
+        mac, routing, schedule = self._mac, self._routing, self._mac.schedule
+        table, frequency = self._neighbours.all, schedule.beacon_frequency(mac.round)
+        from_us = mac.clock.local_us(schedule.step_us(0, mac.round))
+        span_us = schedule.control_us - schedule.joins_us
+        needed = routing.kept() + list(self._helping.wards)
+        sampled = len(table)
+        if routing.state == ATTACHED and not self._scans_left:
+            sampled = _SAMPLED_BEACONS * _LOAD_PER_BUSY * 2 // (_LOAD_PER_BUSY * 2 + routing.load())
+        for each in table.values():
+            if has_beacon(each.node, mac.round) or each.is_base():
+                is_relay = each.status is not None and each.status.weight > CHILD_WEIGHT
+                draw = choice(each.node + mac.node, mac.round, _SAMPLE, len(table))
+                is_drawn = draw < (sampled * 4 // 3 if is_relay else sampled * 2 // 3)
+                each.is_due = is_drawn or each.node in needed or each.status is None
+                if each.is_due:
+                    at_us = mac.clock.local_us(schedule.beacon_us(each.node, mac.round))
+                    mac.expect(ANY_FRAME, 0, 0, frequency, at_us, each.guard_us(mac))
+        if self._scans_left:
+            self._scans_left -= 1
+            mac.scan(frequency, from_us, from_us + span_us)
+        elif routing.state == DETACHED and mac.round > routing.changed_round + _EAGER_ROUNDS:
+            from_us += choice(mac.node, mac.round, _SLICE, max(1, span_us - _PATIENT_SCAN_US))
+            mac.scan(frequency, from_us, from_us + _PATIENT_SCAN_US)
+
+    # Updates.
+
+    def plan_update(self) -> None:
+        """Set the timer for an update, if there is news and its step is still to come."""
+        mac, routing = self._mac, self._routing
+        if routing.load() > _URGENT_FEEDBACK_LOAD and self._aggregator.feedback_is_urgent():
+            routing.note_news()
+        mac.cancel_timer(radio.SEND_UPDATE)
+        if routing.news:
+            hops = routing.route.hops if routing.is_inviting else self._told_hops
+            at_us = mac.clock.local_us(mac.schedule.update_us(mac.node, hops, mac.round)) - LEAD_US
+            if at_us >= mac.now_us:
+                mac.set_timer(at_us, radio.SEND_UPDATE, 0, hops)
+
+    def send_update(self, hops: int) -> None:
+        mac, routing, schedule = self._mac, self._routing, self._mac.schedule
+        is_inviting = routing.is_inviting and routing.has_room(True)
+        copies = routing.news if self._children.all or routing.has_route() else 0
+        body = self.status().encode(frames.INVITATION if is_inviting else frames.UPDATE, mac.round)
+        for copy in range(copies):
+            frequency = schedule.control_frequency(mac.node, mac.round, copy)
+            at_us = mac.now_us + LEAD_US + copy * schedule.reply_us
+            mac.send(frequency, frames.UPDATE, body, at_us, IMPORTANT if copy else ESSENTIAL)
+        if is_inviting:
+            first_us = schedule.invited_us(mac.node, hops, mac.round)
+            self._listen_for_joins(first_us, INVITED_CELLS, INVITED_CELLS)
+        routing.note_told(True)
+
+    def note_invitation(self, neighbour: Neighbour, hops: int) -> None:
+        mac = self._mac
+        if self._routing.state == DETACHED:
+            if not self._inviters:
+                at_us = mac.clock.local_us(mac.schedule.choosing_us(hops, mac.round))
+                mac.set_timer(at_us, radio.CHOOSE_INVITER)
+            self._inviters.append(neighbour.node)
+
+    def listen_for_invitations(self) -> None:
+        """Listen in every step to as many good neighbours as the battery allows."""
+        mac, routing, steps = self._mac, self._routing, self._mac.schedule.steps
+        is_eager = mac.round <= routing.changed_round + _EAGER_ROUNDS
+        left_us = mac.schedule.round_us if is_eager else _PATIENT_LISTEN_US
+        good = self._neighbours.good()
+        draws = [(choice(each.node, mac.round, _SAMPLE, 256), each.node) for each in good]
+        for _, node in sorted(draws)[:_EAGER_NEIGHBOURS]:
+            each = self._neighbours.all[node]
+            guard_us = each.guard_us(mac)
+            left_us -= steps * (2 * guard_us + _JOIN_GUARD_US)
+            if left_us < 0:
+                break
+            at_us = mac.clock.local_us(mac.schedule.update_us(node, 0, mac.round))
+            step_us = mac.schedule.step_us(1, 0) - mac.schedule.step_us(0, 0)
+            frequency = mac.schedule.control_frequency(node, mac.round)
+            mac.expect(radio.UPDATE, node, 0, frequency, at_us, guard_us, steps, step_us)
+
+    def _listen_for_update(self, parent: Neighbour, copies: int) -> None:
+        mac, schedule = self._mac, self._mac.schedule
+        if parent.status is not None and not parent.is_base():
+            for copy in range(copies):
+                at_us = schedule.update_us(parent.node, parent.status.route.hops, mac.round, copy)
+                frequency = schedule.control_frequency(parent.node, mac.round, copy)
+                guard_us = parent.guard_us(mac)
+                mac.expect(
+                    radio.UPDATE, parent.node, copy, frequency, mac.clock.local_us(at_us), guard_us
+                )
+
+
+# What a base does too.
+
+
+def send_beacon(mac: Mac, status: Status, neighbours: Neighbours, helpers: list[int]) -> None:
+    beacon, good = Beacon(mac.node, mac.round, status), neighbours.good()
+    for each in good:
+        beacon.heard |= each.bits[filter_of(mac.round)]
+    if good:
+        beacon.gossip = good[choice(mac.node, mac.round, _GOSSIP, len(good))].node
+    beacon.helpers = [helper_hint(helper, mac.node) for helper in helpers]
+    body = beacon.encode(mac.settings.max_frame_bytes - TAG_BYTES)
+    frequency = mac.schedule.beacon_frequency(mac.round)
+    mac.send(frequency, frames.BEACON, body, mac.now_us + LEAD_US, SCHEDULED)
+
+
+def read_beacon(mac: Mac, frame: bytes) -> Beacon | None:
+    """Return a beacon whose tag is right for the round that it names."""
+    beacon = frames.decode_beacon(frame[:-TAG_BYTES])
+    return beacon if mac.signer.unseal(beacon.round, beacon.sender, frames.BEACON, frame) else None
 
 
 def read_join(mac: Mac, frame: bytes) -> Join | None:
-    """Return a join request, if it is genuine and is addressed to this node."""
-    request = frames.decode_join(frame)
-    is_genuine = mac.signer.unseal(mac.round, request.sender, mac.node, frame) is not None
-    return request if is_genuine else None
+    """Return a join request that was made to this node, in this round."""
+    request = frames.decode_join(frame[:-TAG_BYTES])
+    return request if mac.signer.unseal(mac.round, request.sender, mac.node, frame) else None
 
 
-def answer_join(mac: Mac, request: Join, started_us: int, verdict: int, header: Header) -> None:
-    at_ms, at_us = _next_millisecond(mac, started_us + mac.schedule.reply_us)
-    frequency = mac.schedule.join_frequency(mac.node, mac.round)
-    body = frames.encode_accept(verdict, at_ms, header)
-    mac.send(frequency, request.sender, body, at_us, ESSENTIAL)
+def answer_delay_us(mac: Mac, cells: int) -> int:
+    """Return the time from the start of so many cells for join requests to their answer."""
+    return cells * mac.schedule.cell_us + mac.schedule.reply_us
 
 
-def answer_solicitation(mac: Mac, frame: bytes, header: Header, reserve: int) -> None:
-    """Tell a sensor with no clock the time. Its tag can hold no round, so it may be a replay."""
-    if mac.signer.unseal(0, frames.number(frame, 1, 3), 0, frame) is not None:
-        position = choice(mac.node, mac.round, frames.SOLICITATION, SOLICITATION_POSITIONS)
-        at_us = mac.now_us + LEAD_US + position * mac.schedule.reply_us
-        send_beacon(mac, frames.BEACON, header, RENDEZVOUS, at_us, reserve)
-
-
-def _next_millisecond(mac: Mac, local_us: int) -> tuple[int, int]:
-    """Round a time up to a millisecond of the round. Return that, and its local time."""
-    start_us = mac.round * mac.schedule.round_us
-    at_ms = max(0, (mac.clock.network_us(local_us) - start_us + 990) // 1000)
-    return at_ms, mac.clock.local_us(start_us + 1000 * at_ms)
+def send_answer(mac: Mac, at_us: int, status: Status, verdicts: list[tuple[int, int]]) -> None:
+    body = frames.encode_answer(status, mac.round, verdicts[:_MOST_VERDICTS])
+    mac.send(mac.schedule.control_frequency(mac.node, mac.round), frames.ANSWER, body, at_us, ESSENTIAL)

@@ -6,7 +6,7 @@ says network time.
 
 from typing import Final
 
-from fieldsum.node.budget import Budget
+from fieldsum.node.budget import AirtimeBudget, Budget
 from fieldsum.node.clock import Clock
 from fieldsum.protocol.hardware import COMPUTE_US, NEVER_US, PREAMBLE_US, Listen, Send, Step
 from fieldsum.protocol.keys import Signer
@@ -16,25 +16,34 @@ from fieldsum.protocol.settings import Settings
 # What a window is for. Frames that name their sender need none of their own.
 ANY_FRAME: Final = 0
 CHILD_DATA: Final = 1
-NEIGHBOUR_DATA: Final = 2
-NACK_FOR_ME: Final = 3
-NACK_FOR_NEIGHBOUR: Final = 4
-JOIN_ANSWER: Final = 5
+PARENT_DATA: Final = 2
+WARD_DATA: Final = 3
+NACK_FOR_ME: Final = 4
+NACK_FOR_WARD: Final = 5
+UPDATE: Final = 6
+JOIN_ANSWER: Final = 7
 
-# Timers, in their order at one instant.
+# Timers.
 ROUND_START: Final = 0
-SEND_JOIN: Final = 1
-SEND_BEACON: Final = 2
-DATA_PHASE: Final = 3
-SEND_NACK: Final = 4
-SEND_DATA: Final = 5
-SOLICIT: Final = 6
-SEARCH: Final = 7
+CHOOSE_PARENT: Final = 1
+SEND_JOIN: Final = 2
+JOINS_OVER: Final = 3
+CHOOSE_INVITER: Final = 4
+SEND_UPDATE: Final = 5
+SEND_BEACON: Final = 6
+DATA_PHASE: Final = 7
+SEND_NACK: Final = 8
+SEND_DATA: Final = 9
+SOLICIT: Final = 10
+SEARCH: Final = 11
+SEND_ANSWER: Final = 12
 
 REPLY_GUARD_US: Final = 500
 """For a frame whose time is counted from one that has just been sent."""
-_SEND_GAP_US: Final = 43_000
+_GATEWAY_GAP_US: Final = 43_000
 """What a LoRa gateway needs between frames."""
+_SENSOR_GAP_US: Final = 1_000
+_TIMESTAMP_ERROR_US: Final = 100
 
 
 class Window:
@@ -48,29 +57,27 @@ class Window:
         self.listen = listen
         self.shuts_us = listen.start_us + (listen.count - 1) * listen.period_us + listen.length_us
 
-    def position(self, started_us: int) -> int:
-        """Return which of its chances a frame started in, or -1."""
+    def is_open(self, at_us: int) -> bool:
         listen = self.listen
-        offset_us = started_us - listen.start_us + 100  # A timestamp is not exact.
-        if offset_us < 0 or started_us > self.shuts_us:
-            return -1
-        position = min(listen.count - 1, offset_us // listen.period_us) if listen.count > 1 else 0
-        return position if offset_us - position * listen.period_us <= listen.length_us else -1
+        offset_us = at_us - listen.start_us + _TIMESTAMP_ERROR_US
+        if offset_us < 0 or at_us > self.shuts_us:
+            return False
+        return listen.count == 1 or offset_us % listen.period_us <= listen.length_us
 
 
 class Mac:
-    def __init__(self, node: int, settings: Settings, budget: Budget, is_base: bool) -> None:
+    def __init__(self, node: int, settings: Settings, is_base: bool) -> None:
         self.node = node
         self.settings = settings
         self.schedule = Schedule(settings)
         self.signer = Signer(settings.network_key)
         self.clock = Clock(settings.round_us, settings.clock_ppm)
-        self.budget = budget
+        self.budget = AirtimeBudget(self.schedule) if is_base else Budget(self.schedule)
         self.is_base = is_base
         self.now_us = 0
         self.round = 0
-        self.own_slot_us = 0
-        """When the node will send its own message. No other frame may be booked across that."""
+        self.reserved_us = 0
+        """When the node will send its next scheduled frame. No other may be booked across that."""
         self.sent_us = 0
         self.listened_us = 0
         self.wakeups = 0
@@ -98,7 +105,7 @@ class Mac:
         """Listen for a frame that should start at `at_us`, give or take `guard_us`."""
         listen = Listen(frequency, at_us - guard_us, 2 * guard_us + PREAMBLE_US, count, period_us)
         window = Window(purpose, peer, attempt, at_us, listen)
-        if window.shuts_us > self.now_us:
+        if count > 0 and window.shuts_us > self.now_us:
             self._windows.append(window)
             self.listened_us += count * listen.length_us
             self.wakeups += count
@@ -114,22 +121,27 @@ class Mac:
         self.listened_us += max(0, until_us - from_us)
         self._is_changed = True
 
-    def extend_scan(self, frequency: int, until_us: int) -> None:
-        last = self._scan
-        if last is None or last.start_us + last.length_us < until_us:
-            self.scan(frequency, self.now_us, until_us)
-
     def close_windows(self, purpose: int, peer: int) -> None:
         kept = []
         for window in self._windows:
             if window.purpose != purpose or window.peer != peer:
                 kept.append(window)
             elif window.shuts_us > self.now_us:
-                if window.listen.start_us > self.now_us:
-                    self.listened_us -= window.listen.count * window.listen.length_us
-                    self.wakeups -= window.listen.count
+                listen = window.listen
+                self.listened_us -= min(
+                    listen.count * listen.length_us, window.shuts_us - self.now_us
+                )
                 self._is_changed = True
         self._windows = kept
+
+    def would_deafen(self, from_us: int, until_us: int, peer: int) -> bool:
+        """Return whether a child other than `peer` is due to send between these times."""
+        for window in self._windows:
+            if window.purpose == CHILD_DATA and window.peer != peer and window.attempt >= 0:
+                ends_us = window.shuts_us + self.schedule.spacing_us // 2
+                if window.listen.start_us < until_us and from_us < ends_us:
+                    return True
+        return False
 
     def note_received(self, size: int) -> None:
         """Meter a frame, and a quarter more for those that were received in vain."""
@@ -138,7 +150,7 @@ class Mac:
 
     def windows_at(self, started_us: int) -> list[Window]:
         """Return the windows that were open when a frame started."""
-        return [window for window in self._windows if window.position(started_us) >= 0]
+        return [window for window in self._windows if window.is_open(started_us)]
 
     def set_timer(self, at_us: int, timer: int, peer: int = 0, attempt: int = 0) -> None:
         timers, entry = self._timers, (at_us, timer, peer, attempt)
@@ -169,17 +181,16 @@ class Mac:
 
     def send_sealed(self, frequency: int, frame: bytes, at_us: int, reserve: int) -> bool:
         air_us = self.settings.air_us(len(frame))
-        end_us = at_us + air_us + (_SEND_GAP_US if self.is_base else 1_000)
+        end_us = at_us + air_us + (_GATEWAY_GAP_US if self.is_base else _SENSOR_GAP_US)
         self._sending = [span for span in self._sending if span[1] > self.now_us]
         for from_us, until_us in self._sending:
             if from_us < end_us and at_us < until_us:
                 return False
         is_in_the_way = (
-            at_us < self.own_slot_us + self.schedule.spacing_us and self.own_slot_us < end_us
+            self.now_us + LEAD_US < self.reserved_us < end_us
+            and at_us < self.reserved_us + self.schedule.spacing_us
         )
-        if at_us < self.now_us + COMPUTE_US or (
-            is_in_the_way and self.now_us + LEAD_US < self.own_slot_us
-        ):
+        if is_in_the_way or at_us < self.now_us + COMPUTE_US:
             return False
         if not self.budget.spend(at_us, self.round, air_us, reserve):
             return False
@@ -194,9 +205,9 @@ class Mac:
         """Return what the hardware must do. A step holds one send, so more need a wake-up each."""
         if self._is_changed:
             # A frame is heard when it ends, which may be after its window has shut.
-            heard_by_us = self.now_us - self.schedule.spacing_us
+            heard_by_us, self._is_changed = self.now_us - self.schedule.spacing_us, False
             self._windows = [window for window in self._windows if window.shuts_us > heard_by_us]
-            self._listens, self._is_changed = () if self.is_base else self._plan_listens(), False
+            self._listens = () if self.is_base else self._plan_listens()
         send = self._outbox.pop(0) if self._outbox else None
         if self._outbox:
             return Step(send, self._listens, self.now_us)
@@ -208,9 +219,10 @@ class Mac:
         scan = self._scan
         if scan is not None and scan.start_us + scan.length_us > self.now_us:
             from_us, until_us = scan.start_us, scan.start_us + scan.length_us
-            spans = sorted([(window.listen.start_us, window.shuts_us) for window in self._windows])
+            others = [each for each in listens if each.frequency != scan.frequency]
+            spans = [(each.start_us, each.start_us + each.length_us) for each in others]
             spans.append((until_us, until_us))
-            for opens_us, shuts_us in spans:
+            for opens_us, shuts_us in sorted(spans):
                 length_us = min(opens_us, until_us) - from_us
                 if length_us > 0:
                     listens.append(Listen(scan.frequency, from_us, length_us))

@@ -1,352 +1,402 @@
-"""Keep a route to a base: the state machine, the choice of parent, and the choice of slot.
+"""A sensor's place in the tree: its state, parent, slot and helpers, and when to change them.
 
-This is distance-vector collection, as in CTP and RPL. A sensor's slot is its rank, and is always
-higher than its parent's, so the links that carry data cannot form a loop. A sensor that loses its
-route keeps its children and tells them, as in RPL's floating DODAG. The subtree resumes at once if
-the route returns, and meanwhile any part of it may leave by a way of its own. It takes another
-route to the same base only if that is fresher (Babel's feasibility condition), so news of a lost
-base is not outrun by stale offers. journal/choosing-a-parent.md has the measurements.
+It is a distance-vector protocol. Two rules keep it free of loops. A sensor never takes a parent
+from among its own members, and one that has lost its route takes only a fresher route to that base
+(the feasibility condition of Babel, RFC 8966). Data could not circle even so, since a parent always
+sends after its child.
+
+Nothing outside this class writes its fields. The others tell it what they have heard.
 """
 
 from typing import Final
 
-from fieldsum.node.budget import sends_twice
-from fieldsum.node.children import LIGHT_LOAD, Children
+from fieldsum.node import objective
+from fieldsum.node.budget import IMPORTANT, OPTIONAL, USEFUL
+from fieldsum.node.children import Children
 from fieldsum.node.mac import Mac
 from fieldsum.node.neighbours import ONE, Neighbour, Neighbours
-from fieldsum.node.objective import Objective
-from fieldsum.protocol.frames import NO_ROUTE, Header
-from fieldsum.protocol.schedule import LAST_SLOT, SLOT_STEP, choice, preferred_gap
+from fieldsum.node.objective import HOP
+from fieldsum.protocol import frames
+from fieldsum.protocol.frames import MAX_AGE, MAX_HOPS, NO_ROUTE, Route, Status
+from fieldsum.protocol.schedule import LAST_SLOT, UPDATE_COPIES, choice, has_beacon, hint
+from fieldsum.protocol.settings import Place
 
 # States.
 SEARCHING: Final = 0
-"""It does not know the time."""
+"""It has no clock."""
 DETACHED: Final = 1
-"""It knows the time, and has no route. It may still follow a parent that has none."""
+"""It has the time and no route. It keeps its parent and children, in case the route comes back."""
 ATTACHED: Final = 2
 PROBING: Final = 3
-"""Its parent seems not to hear it, or has gone quiet. It still sends its readings."""
+"""It still sends to its parent, but doubts that it is heard."""
 
 # Events.
 TIME_FOUND: Final = 0
-ROUTE_CONFIRMED: Final = 1
-"""A parent that has a route has acknowledged or accepted it."""
-PARENT_SILENT: Final = 2
-MISS_LIMIT: Final = 3
-ROUTE_WITHDRAWN: Final = 4
-"""The parent says that it has no route."""
-ROUTE_RESTORED: Final = 5
-"""The parent says that it has one again, or flash names a parent from before a restart."""
-CLOCK_LOST: Final = 6
-"""Its clock has drifted so far that it would miss an invitation, or no second frame confirms it."""
+CLOCK_LOST: Final = 1
+ROUTE_CONFIRMED: Final = 2
+PARENT_SILENT: Final = 3
+ROUTE_LOST: Final = 4
 
 TRANSITIONS: Final = {
     (SEARCHING, TIME_FOUND): DETACHED,
-    (DETACHED, CLOCK_LOST): SEARCHING,
     (DETACHED, ROUTE_CONFIRMED): ATTACHED,
-    (DETACHED, ROUTE_RESTORED): ATTACHED,
+    (DETACHED, CLOCK_LOST): SEARCHING,
     (ATTACHED, PARENT_SILENT): PROBING,
-    (ATTACHED, ROUTE_WITHDRAWN): DETACHED,
+    (ATTACHED, ROUTE_LOST): DETACHED,
     (PROBING, ROUTE_CONFIRMED): ATTACHED,
-    (PROBING, ROUTE_WITHDRAWN): DETACHED,
-    (PROBING, MISS_LIMIT): DETACHED,
+    (PROBING, ROUTE_LOST): DETACHED,
 }
 
-# In rounds. With a fifth of frames lost, three in a row go by chance once in 125 rounds.
-SILENT_ROUNDS: Final = 3
-_GIVE_UP_ROUNDS: Final = 5
-_DEEP_SLOTS: Final = 90
-"""A branch that would need more slots than this at the usual gap reports its height."""
-_TYPICAL_PRR: Final = ONE * 4 // 5
-_FREE_RUNNING_PPM: Final = 4
-_METERED_ROUNDS: Final = 24
-_WAVE_HOPS: Final = 18
-_AMPLE_GAP: Final = 4
-_POOR_PRR: Final = ONE * 2 // 3
-_BAD_PRR: Final = ONE * 3 // 5
+# What to do after so many frames in a row that should have come from the parent, and did not.
+_ASK_FOR_ACK: Final = 2
+_PROBE: Final = 3
+_LEAVE: Final = 5
+_GIVE_UP: Final = 8
+
+USUAL_CHILDREN: Final = 3
+_MOST_CHILDREN: Final = 4
+_BACKOFF_ROUNDS: Final = 5
+_SHUNNED_ROUNDS: Final = 12
+_SETTLING_ROUNDS: Final = 6
+"""After a move, the costs that it changed take about this long to come back to the sensor."""
+_LEAST_GAIN: Final = HOP * 5 // 4
+_LEAST_GAIN_PERCENT: Final = 8
+_MOST_MOVES_PERCENT: Final = 60
+_SCATTER: Final = 2 * HOP
+_PUSH_COST: Final = HOP
+_OTHER_BASE_COST: Final = 2 * HOP
+"""Another base must first be sent whole values."""
+_FIRST_LINK_COST: Final = 4 * HOP
+"""The worst link that a detached sensor takes at once. Each round of waiting doubles it."""
+_NEWS_PERCENT: Final = 30
+_NEWS_LOAD: Final = 8
+"""A lighter relay's children can wait for its next message to learn that the cost has changed."""
+_COPIED_LOAD: Final = 4
+"""From this load, an update on which the subtree's readings depend is sent twice."""
 _MOVE: Final = 1
 
 
 class Routing:
-    def __init__(self, mac: Mac, neighbours: Neighbours, children: Children, probes_uc: int):
+    def __init__(self, mac: Mac, neighbours: Neighbours, children: Children) -> None:
         self.state = SEARCHING
         self.parent: Neighbour | None = None
-        self.slot = LAST_SLOT // 2
-        self.next_parent: Neighbour | None = None
-        self.next_slot = -1
-        """With `next_parent`: changes that take effect in the next round."""
-        self.silent_rounds = 0
-        """Since the parent last showed that it hears this sensor."""
-        self.detached_round = 0
-        self.timed_round = 0
-        """When it last took the time from a node with a route."""
-        self.has_news = False
-        """The children should be told of a change by beacon."""
-        self.candidate: Neighbour | None = None
-        """A neighbour that might be a better parent, and so is measured in every round."""
-        self.deficit_uc = 0
-        """Added to the drain of a sensor whose battery is lower than it should be by now."""
-        self.objective = Objective(mac.settings)
+        self.slot = LAST_SLOT - choice(mac.node, 0, _MOVE, LAST_SLOT // 2)
+        self.next_slot = 0
+        self.helpers: list[int] = []
+        self.route = Route(NO_ROUTE, 0, MAX_HOPS, 0, 0, -MAX_AGE)
+        """With no route, its base and round say which routes are too old to be trusted."""
+        self.misses = 0
+        self.changed_round = 0
+        """When it last gained, lost or changed its route."""
+        self.news = 0
+        """How many copies of an update its children should be sent."""
+        self.is_inviting = False
+        """It has just gained a route, which its neighbours may lack."""
         self._mac = mac
         self._neighbours = neighbours
         self._children = children
-        self._probes_uc = probes_uc
-        self._floors = [-(1 << 24) for _ in range(4)]
-        """By `Header.base`: the freshest route to it that is known to have been lost."""
-        self._base = 0
-        self._vouched_round = 0
-        self._drain_uc = 0
-        self._metered_uc = self.objective.busy_uc * 2 // 3
-        self._load = 1
+        self._link_cost = HOP
+        self._told_cost = 0
 
     def handle(self, event: int) -> None:
         """Make the transition for an event, if this state has one."""
-        before = self.state
-        self.state = TRANSITIONS.get((before, event), before)
-        if event == ROUTE_CONFIRMED:
-            self.silent_rounds = 0
-        if self.state == DETACHED and before != DETACHED:
-            self.detached_round, self.candidate = self._mac.round, None
-            self.timed_round = self._mac.round - min(self.silent_rounds, _GIVE_UP_ROUNDS)
-            if before != SEARCHING:
-                self._note_route_lost()
-        if (before == DETACHED) != (self.state == DETACHED):
-            self.has_news = True
-
-    def note_parent_heard(self, parent: Neighbour) -> None:
-        """Take the freshness of the parent's route, or of the one that it has lost."""
-        if self.state == PROBING and parent.base != self._base:
-            self._note_route_lost()
-        self._base, self._vouched_round = parent.base, parent.vouched_round
-        if parent.metric >= NO_ROUTE:
-            self.note_loss_reported(parent)
-
-    def note_loss_reported(self, neighbour: Neighbour) -> None:
-        """Take a neighbour's word that routes up to some freshness have been lost."""
-        self._floors[neighbour.base] = max(self._floors[neighbour.base], neighbour.vouched_round)
-
-    def drift_us(self) -> int:
-        """Return how far its clock may have run from the bases' since it last had a route."""
-        mac = self._mac
-        if self.state != DETACHED:
-            return 0
-        ppm = _FREE_RUNNING_PPM + (0 if mac.clock.is_calibrated else 2 * mac.settings.clock_ppm)
-        return (mac.round + 1 - self.timed_round) * mac.schedule.round_us * ppm // 1_000_000
-
-    def follows(self, node: int) -> bool:
-        return self.parent is not None and self.parent.node == node
+        had_route = self.has_route()
+        self.state = TRANSITIONS.get((self.state, event), self.state)
+        if self.has_route() != had_route or event == TIME_FOUND:
+            self.changed_round, self.is_inviting = self._mac.round, self.has_route()
+            self._announce()
+        if had_route and not self.has_route():
+            self.route.cost, self.next_slot = NO_ROUTE, 0
+            self._children.unlist()
 
     def has_route(self) -> bool:
-        return self.state in (ATTACHED, PROBING)
-
-    def is_steady(self) -> bool:
-        """Return whether it is sure enough of its route to offer it to a new child."""
-        return self.state == ATTACHED and self.silent_rounds < SILENT_ROUNDS
-
-    def has_poor_link(self) -> bool:
-        return self.parent is not None and self.parent.best_prr() < _POOR_PRR
-
-    def sends_twice(self) -> bool:
-        """Return whether it repeats its message unasked. One with no route always does."""
-        parent = self.parent
-        return parent is None or not self.has_route() or sends_twice(self._load, parent.hops + 1)
+        return self.state >= ATTACHED
 
     def load(self) -> int:
-        return self._load
+        return len(self._children.members())
 
-    def note_charge(self, round_uc: int) -> None:
-        """Add one round's metered charge to a moving average."""
-        round_uc = min(round_uc, 2 * self.objective.busy_uc)
-        self._metered_uc += (round_uc - self._metered_uc) // _METERED_ROUNDS
+    def has_room(self, is_urgent: bool) -> bool:
+        """Return whether it would accept another child."""
+        mac, most = self._mac, _MOST_CHILDREN if is_urgent else USUAL_CHILDREN
+        return (
+            self.state == ATTACHED
+            and len(self._children.all) < most
+            and mac.budget.allows(mac.now_us, IMPORTANT if is_urgent else USEFUL)
+        )
 
-    def strain_percent(self) -> int:
-        """Return what it has lately spent, against what a busy relay must."""
-        return 100 * (self._metered_uc + self.deficit_uc) // self.objective.busy_uc
+    def status(self) -> Status:
+        self._update_route()
+        status = Status(self.route, self.slot, self.parent.node if self.parent else self._mac.node)
+        status.weight = objective.weight(self.load(), len(self._children.all))
+        status.has_room = self.has_room(False)
+        return status
+
+    def kept(self) -> list[int]:
+        """Return the neighbours that must stay in the table."""
+        nodes = [child.node for child in self._children.all] + self.helpers
+        return nodes + [self.parent.node] if self.parent else nodes  # noqa: RUF005
+
+    # What it has heard.
+
+    def install(self, place: Place) -> None:
+        """Start from a first plan."""
+        parent = self.parent = self._neighbours.all[place.parent]
+        route = Route(
+            HOP * (place.hops - 1),
+            0,
+            place.hops - 1,
+            frames.base_hint(place.base),
+            0,
+            self._mac.round,
+        )
+        parent.status, parent.slot = Status(route, place.parent_slot, -1), place.parent_slot
+        self.slot = place.slot
+        self._children.restore(place.children)
+        self.handle(ROUTE_CONFIRMED)
+        self.changed_round, self.news, self.is_inviting = _SETTLING_ROUNDS, 0, False
+        self._update_route()
+
+    def adopt(self, parent: Neighbour, asked_slot: int) -> None:
+        """Take the parent that has just accepted a join request for this slot."""
+        mac, old = self._mac, self.parent
+        if parent is not old:
+            if old is not None and self.state == PROBING:
+                old.shunned_until_round = mac.round + _SHUNNED_ROUNDS
+            self.parent, self.changed_round = parent, mac.round
+            self._children.drop(parent.node)
+            self.note_news()
+        self._move_to(mac.schedule.slot_under(mac.node, asked_slot, parent.slot))
+        self.note_acknowledged()
+        self.follow_parent()
+        self.choose_helpers()
+
+    def follow_parent(self) -> None:
+        """Take up what the parent has just said of its route and its slot."""
+        mac, parent = self._mac, self.parent
+        if parent is None or parent.status is None:
+            return
+        theirs = parent.status.route
+        slot = mac.schedule.slot_under(mac.node, self.slot, parent.slot)
+        if not theirs.exists():
+            self.route.base, self.route.round = theirs.base, max(self.route.round, theirs.round)
+            self.handle(ROUTE_LOST)
+        elif slot > LAST_SLOT or theirs.hops + 1 >= MAX_HOPS or parent.status.parent == mac.node:
+            self._abandon_parent()
+        elif self.has_route() or self._is_feasible(theirs):
+            if slot != self.slot:
+                self._move_to(slot)
+            if not self.has_route():
+                self.note_acknowledged()
+            self._update_route()
+            change = abs(self.route.cost - self._told_cost)
+            if (
+                100 * change > _NEWS_PERCENT * (self._told_cost + 4 * HOP)
+                and self.load() >= _NEWS_LOAD
+            ):
+                self.note_news()
+
+    def note_acknowledged(self) -> None:
+        self.misses = 0
+        self.handle(ROUTE_CONFIRMED)
+
+    def note_silence(self, frames_: int = 1) -> None:
+        """Count frames that should have come from the parent, and did not."""
+        self.misses += frames_
+        if self.misses >= _PROBE:
+            self.handle(PARENT_SILENT)
+
+    def note_outcome(self, outcome: int) -> None:
+        """Take what the parent has said of this round's message."""
+        if outcome == frames.NOT_A_CHILD:  # As after it has restarted.
+            self.note_silence(max(1, _PROBE - self.misses))
+        elif outcome == frames.MISSED:
+            self.note_silence()
+        else:
+            self.note_acknowledged()
+        if self.parent is not None and outcome <= frames.MISSED:
+            self.parent.note_sent(outcome == frames.HEARD)
+
+    def note_news(self) -> None:
+        """Record that the children, if there are any, should not wait for the next message."""
+        self.news = max(self.news, 1 if self._children.all else 0)
+
+    def note_unanswered(self, neighbour: Neighbour) -> None:
+        """Back off from a neighbour that did not answer a join request: others may be asking too."""
+        mac = self._mac
+        if neighbour is self.parent:
+            self.note_silence()
+        else:
+            neighbour.note_sent(False)
+            backoff = choice(mac.node, mac.round + neighbour.node, _MOVE, _BACKOFF_ROUNDS)
+            neighbour.shunned_until_round = mac.round + backoff
+
+    def note_refused(self, neighbour: Neighbour, was_heard: bool) -> None:
+        """Take an answer that does not accept this sensor, or that does not mention it."""
+        if not was_heard:
+            self.note_unanswered(neighbour)
+        elif neighbour is self.parent:
+            self.note_silence(max(1, _LEAVE - self.misses))
+        else:
+            neighbour.shunned_until_round = self._mac.round + _BACKOFF_ROUNDS
+
+    def note_told(self, is_update: bool) -> None:
+        """Record that the children have been sent the route, in an update or in a message."""
+        self._told_cost = self.route.cost
+        if is_update:
+            self.news, self.is_inviting = 0, False
+
+    # What it decides.
+
+    def wants_ack(self) -> bool:
+        return self.misses >= _ASK_FOR_ACK
 
     def begin_round(self) -> None:
-        """Act on the parent's silence, and count this round as silent until it is heard."""
-        if self.silent_rounds >= SILENT_ROUNDS:
-            self.handle(PARENT_SILENT)
-        # A sensor with somewhere else to go keeps trying for longer.
-        patience = 2 if self.silent_rounds >= _GIVE_UP_ROUNDS and self._has_hope() else 0
-        is_there = self.parent is not None and not self.parent.misses
-        patience = 3 if is_there else patience
-        if self.silent_rounds >= _GIVE_UP_ROUNDS + patience or self._has_lost_base():
-            self.handle(MISS_LIMIT)
-        self.update_drain()
-
-    def note_unacknowledged(self) -> None:
-        """Bring probing forward, as the parent was heard and may have forgotten this sensor."""
-        self.silent_rounds = max(self.silent_rounds, SILENT_ROUNDS)
-
-    def note_overtaken(self) -> None:
-        """Stop waiting for a parent that now sends before this sensor."""
-        self.silent_rounds = max(self.silent_rounds, _GIVE_UP_ROUNDS + 1)
-        if self.has_route() and not self._has_hope():
-            self.handle(ROUTE_WITHDRAWN)
-
-    def guess_metric(self) -> int:
-        """Return a metric for a parent that is known only from flash or from the first plan."""
-        return 3 * self.objective.sensor_uc * self.slot // 2 // self._mac.settings.slot_gap
-
-    def update_drain(self) -> None:
-        """Recount the sensors that it carries, and forecast its charge for a round."""
-        objective = self.objective
-        self._load = len(self._children.members())
-        drain_uc = objective.idle_uc + self._probes_uc + self.deficit_uc
-        # An estimate's noise would be magnified in the metric, so only a poor link counts.
-        drain_uc += objective.resend_uc(_POOR_PRR if self.has_poor_link() else _TYPICAL_PRR)
-        drain_uc += objective.copy_uc if self.sends_twice() else 0
-        for child in self._children.all:
-            drain_uc += objective.child_uc(_TYPICAL_PRR, child.sends_twice)
-        self._drain_uc = drain_uc + objective.load_uc(self._load)
-
-    def header(self, feedback: int) -> Header:
-        """Return a header that advertises this sensor's route."""
-        parent, drain = self.parent, self.objective.drain_code(self._drain_uc)
-        if parent is None or not self.has_route():
-            header = Header(NO_ROUTE, drain, self._base, feedback)
-            header.age = self._mac.round - self._floors[self._base]
-            return header
-        metric = self.objective.metric(parent.metric, parent.best_prr(), self._drain_uc)
-        header = Header(metric, drain, parent.base, feedback)
-        header.is_calibrated, header.hops = self._mac.clock.is_calibrated, parent.hops + 1
-        header.age = max(0, self._mac.round - parent.vouched_round)
-        height = self._children.height()
-        if (header.hops + height) * self._mac.settings.slot_gap > _DEEP_SLOTS:
-            header.height = height
-        return header
-
-    def slot_under(self, neighbour: Neighbour) -> int:
-        """Return the slot to take as a neighbour's child, or -1 if none would do.
-
-        A sensor with a route must stay between that neighbour and its own children. One without
-        may leave its children behind.
-        """
-        slot_gap, height = self._mac.settings.slot_gap, self._children.height()
-        if self.state == DETACHED:  # Who knows how many will join behind it?
-            height = max(height, min(_WAVE_HOPS, (LAST_SLOT - neighbour.slot) // 2 - 6))
-        gap = preferred_gap(self._mac.node, neighbour.slot, slot_gap, height)
-        if neighbour is self.parent and neighbour.best_prr() < _BAD_PRR and gap >= slot_gap:
-            gap *= 2  # More retries, and room to take a parent that is further out.
-        slot, slack = neighbour.slot + gap, gap + 1 if gap >= slot_gap else 0
-        if neighbour.slot + min(gap, max(_AMPLE_GAP, gap - 2)) <= self.slot <= slot + slack:
-            return self.slot
-        least_gap = min(gap, 3) if self.state == ATTACHED else 1
-        latest = self._children.lowest_slot(LAST_SLOT + least_gap) - least_gap
-        if latest >= neighbour.slot + least_gap:
-            return min(slot, latest)
-        return slot if self.state == DETACHED and slot <= LAST_SLOT else -1
-
-    def adjust_slot(self) -> None:
-        """Plan a move to a better distance from the parent, as far as the children leave room."""
-        parent = self.parent
-        if parent is not None and self.next_parent is None and self._is_heard():
-            slot = self.slot_under(parent)
-            if slot > 0 and slot != self.slot:
-                self.next_slot = max(self.slot - SLOT_STEP, min(self.slot + SLOT_STEP, slot))
-
-    def is_eligible(self, neighbour: Neighbour) -> bool:
-        """Return whether a neighbour's route, as last heard, could be this sensor's."""
-        if neighbour.metric >= NO_ROUTE or self.slot_under(neighbour) < 0:
-            return False
-        if neighbour.vouched_round <= self._floors[neighbour.base]:
-            return False
-        if self.state == DETACHED:
-            return True
-        if self.state == PROBING and neighbour.base == self._base:
-            is_nearer = self.parent is not None and neighbour.slot < self.parent.slot
-            if neighbour.vouched_round + (1 if is_nearer else 0) <= self._vouched_round:
-                return False
-        return neighbour.node not in self._children.members()
-
-    def cost(self, neighbour: Neighbour, prr: int) -> int:
-        weight, is_parent = self.objective.weight(self._drain_uc), neighbour is self.parent
-        return self.objective.cost(
-            neighbour, prr, self._load, self.sends_twice(), weight, is_parent
-        )
-
-    def prospects(self, count: int) -> list[Neighbour]:
-        """Return the neighbours most worth hearing from, whether or not their news is fresh."""
-        return self._best(
-            [each for each in self._neighbours.all if self.slot_under(each) > 0], count
-        )
-
-    def alternatives(self, count: int) -> list[Neighbour]:
-        """Return the best eligible neighbours other than the parent."""
-        return self._best([each for each in self._neighbours.all if self.is_eligible(each)], count)
-
-    def _best(self, neighbours: list[Neighbour], count: int) -> list[Neighbour]:
-        ranked = [
-            (self.cost(each, each.worst_prr()), each.node, each)
-            for each in neighbours
-            if each is not self.parent and each.misses < SILENT_ROUNDS
-        ]
-        ranked.sort(key=lambda entry: (entry[0], entry[1]))
-        return [entry[2] for entry in ranked[:count]]
-
-    def consider(self, neighbour: Neighbour) -> None:
-        """Make a neighbour that was just heard the candidate, if at best it beats the others."""
-        parent, candidate = self.parent, self.candidate
-        if parent is None or neighbour is parent or self.state != ATTACHED:
-            return
-        cost = self.cost(neighbour, neighbour.prr(3))
-        is_promising = self._gain(cost) > 0 and self.is_eligible(neighbour)
-        if neighbour is candidate:
-            self.candidate = neighbour if is_promising else None
-        elif is_promising and (candidate is None or cost < self.cost(candidate, candidate.prr(3))):
-            self.candidate = neighbour
-
-    def better_parent(self) -> Neighbour | None:
-        """Return the candidate if this is the round to move to it.
-
-        Metrics take a round a hop to spread, so if all who stood to gain moved at once they would
-        overload the new path. The chance of moving therefore follows the size of the gain.
-        """
-        candidate, mac = self.candidate, self._mac
-        if candidate is not None and candidate.misses >= SILENT_ROUNDS:
-            self.candidate = None
-        if candidate is None or candidate.misses or self.state != ATTACHED:
-            return None
-        cost = self.cost(candidate, candidate.worst_prr())
-        gain = self._gain(cost)
-        # Metrics spread outwards with the clocks' rates, and until then are only guesses.
-        is_informed = mac.clock.is_calibrated and candidate.is_calibrated
-        if (
-            gain <= 0
-            or not (is_informed or self.has_poor_link())
-            or not self.is_eligible(candidate)
+        mac = self._mac
+        if self.next_slot and self.parent is not None:
+            self._move_to(mac.schedule.slot_under(mac.node, self.next_slot, self.parent.slot))
+        self._children.members()
+        if self.has_route() and (
+            self._children.has_loop or mac.round - self.route.round >= MAX_AGE
         ):
-            return None
-        share = ONE * gain // (cost + gain)
-        chance = (
-            ONE // 2
-            if self.has_poor_link()
-            else min(ONE // 2, ONE // 64 + 2 * share * share // ONE)
+            self._abandon_parent()
+
+    def give_up_if_alone(self) -> None:
+        """Give up the route, if the parent is silent and no other will have this sensor."""
+        parent = self.parent
+        if self.state == PROBING and parent is not None and self.misses >= _LEAVE:
+            others = [each for each in self.candidates() if each is not parent]
+            if self.misses >= _GIVE_UP or not others:
+                self.route.round = self._trusted_after()
+                self.handle(ROUTE_LOST)
+
+    def candidates(self) -> list[Neighbour]:
+        """Return the neighbours to ask to be its parent in this round, the best first."""
+        mac, parent = self._mac, self.parent
+        if self.state == PROBING and parent is not None and self.misses < _LEAVE:
+            return [parent]
+        if self.state != ATTACHED or parent is None or parent.status is None:
+            found = [each for _, each in self._ranked(True)]
+            return found or ([parent] if parent is not None and self.has_route() else [])
+        is_settled = mac.round >= self.changed_round + _SETTLING_ROUNDS
+        if not (has_beacon(mac.node, mac.round) and is_settled and self.misses == 0):
+            return []
+        ranked = self._ranked(False) if mac.budget.allows(mac.now_us, USEFUL) else []
+        if not ranked or ranked[0][1].status is None:
+            return []
+        cost, best = ranked[0]
+        is_same_root = ranked[0][1].status.route.root == self.route.root
+        present = self._link_cost + objective.path_cost(
+            parent.status, self.load(), True, is_same_root
         )
-        return candidate if choice(mac.node, mac.round, _MOVE, ONE) < chance else None
+        gain = present - cost - _LEAST_GAIN - present * _LEAST_GAIN_PERCENT // 100
+        # Many see the same gain at once, so each moves only with a chance in proportion to it.
+        percent = min(_MOST_MOVES_PERCENT, 100 * gain // present)
+        return [best] if choice(mac.node, mac.round, _MOVE, 100) < percent else []
 
-    def _gain(self, cost: int) -> int:
-        """Return how far a cost is below the parent's, less the cost of moving."""
-        parent = self.parent
-        if parent is None:
-            return 0
-        # Sums that change branch must be refreshed, so a heavy sensor needs a clear gain.
-        margin = cost // (5 if self._load > LIGHT_LOAD else 10)
-        moving = self.objective.sensor_uc * (self._load + 1) + margin
-        return self.cost(parent, parent.best_prr()) - cost - moving
+    def slot_to_ask_for(self) -> int:
+        """Return the slot for a join request: its own, which its helpers and children know."""
+        return self.slot if self.has_route() else 0
 
-    def _note_route_lost(self) -> None:
-        self._floors[self._base] = max(self._floors[self._base], self._vouched_round)
+    def choose_helpers(self) -> None:
+        parent, bits = self.parent, self._neighbours.bits
+        if parent is not None:
+            possible = objective.possible_helpers(self._neighbours.good(), parent, bits)
+            self.helpers = objective.choose_helpers(possible, self.helpers, self.load())
+            self._link_cost = objective.link_cost(parent.quality(bits), len(possible))
 
-    def _is_heard(self) -> bool:
-        """Return whether the last round's message was acknowledged."""
-        return self.state == ATTACHED and self.silent_rounds <= 1
+    def plan_slot(self) -> None:
+        """Plan a move towards the preferred slot, in a round whose beacon will confirm it."""
+        mac, parent, schedule = self._mac, self.parent, self._mac.schedule
+        if parent is None or self.state != ATTACHED or not has_beacon(mac.node, mac.round + 1):
+            return
+        wanted = schedule.preferred_slot(mac.node, parent.slot)
+        room = min([child.slot - schedule.least_gap for child in self._children.all] + [LAST_SLOT])
+        is_spacious = self.slot > wanted + (LAST_SLOT - self.slot) // 32
+        if is_spacious and mac.budget.allows(mac.now_us, OPTIONAL):
+            self.next_slot = wanted
+        elif self.slot < min(wanted, parent.slot + 2 * schedule.least_gap - 1, room):
+            self.next_slot = min(wanted, room)
 
-    def _has_hope(self) -> bool:
-        return bool(self.alternatives(1))
+    def _ranked(self, is_urgent: bool) -> list[tuple[int, Neighbour]]:
+        """Return the neighbours that could be its parent, each with the cost, the cheapest first."""
+        mac, load, members = self._mac, self.load(), self._children.members()
+        good, bits, table = self._neighbours.good(), self._neighbours.bits, self._neighbours.all
+        worst = _FIRST_LINK_COST << max(0, min(8, mac.round - self.changed_round))
+        found = []
+        for each in table.values():
+            status = each.status
+            if status is None or not self._may_ask(each, status, is_urgent) or each.node in members:
+                continue
+            prr = each.quality(bits)
+            if not prr or (self.state == DETACHED and objective.link_cost(prr, 3) > worst):
+                continue
+            is_same_root = self.state == ATTACHED and status.route.root == self.route.root
+            cost = objective.link_cost(prr, len(objective.possible_helpers(good, each, bits)))
+            cost += objective.path_cost(status, load, False, is_same_root)
+            if self.has_route():
+                cost += _OTHER_BASE_COST if status.route.base != self.route.base else 0
+                cost += (
+                    _PUSH_COST if each.slot + mac.schedule.least_gap > self.slot and load > 1 else 0
+                )
+            if is_urgent:  # Or all who seek a parent at once would ask the same one.
+                cost += choice(mac.node + each.node, mac.round, _MOVE, _SCATTER + cost // 8)
+            found.append((cost + (0 if status.has_room else cost // 4), each.node))
+        return [(cost, table[node]) for cost, node in sorted(found)]
 
-    def _has_lost_base(self) -> bool:
-        """A base is asked several times a round, so its silence is sure sooner."""
-        parent = self.parent
-        return parent is not None and parent.slot == 0 and parent.misses >= _GIVE_UP_ROUNDS - 1
+    def _may_ask(self, each: Neighbour, status: Status, is_urgent: bool) -> bool:
+        mac, parent = self._mac, self.parent
+        if not status.route.exists() or mac.round < each.shunned_until_round:
+            return False
+        if status.parent == mac.node or each.slot + mac.schedule.least_gap >= LAST_SLOT:
+            return False
+        if not is_urgent:
+            return status.has_room and each is not parent and each.misses < 2
+        if self.has_route() and parent is not None:
+            if parent.node in (each.node, status.parent):
+                return False
+            if not parent.is_base():
+                return True
+        return self._is_feasible(status.route)
+
+    def _is_feasible(self, route: Route) -> bool:
+        return route.base != self.route.base or route.round > self._trusted_after()
+
+    def _trusted_after(self) -> int:
+        """Return the round after which a route to its own base cannot be the one that it lost.
+
+        If the base itself is silent, another root may have heard it for a round longer.
+        """
+        is_root = self.has_route() and self.parent is not None and self.parent.is_base()
+        return self.route.round + (1 if is_root else 0)
+
+    def _abandon_parent(self) -> None:
+        if self.parent is not None:
+            self.parent.shunned_until_round = self._mac.round + _SETTLING_ROUNDS
+        self.parent = None
+        self.handle(ROUTE_LOST)
+
+    def _move_to(self, slot: int) -> None:
+        # A later slot leaves some hour one message short, and the update makes up for it.
+        self.news = max(self.news, 1 if slot < self.slot else 0)
+        self.slot, self.next_slot = slot, 0
+        if self._children.push(slot):
+            self._announce()
+
+    def _announce(self) -> None:
+        self.news = UPDATE_COPIES if self.load() >= _COPIED_LOAD or self.news > 1 else 1
+
+    def _update_route(self) -> None:
+        parent, route, mac = self.parent, self.route, self._mac
+        route.is_calibrated = mac.clock.is_calibrated
+        if parent is None or parent.status is None or not self.has_route():
+            return
+        theirs, weight = parent.status.route, objective.weight(self.load(), len(self._children.all))
+        route.cost = min(NO_ROUTE * 7 // 8, theirs.cost + self._link_cost + objective.price(weight))
+        route.slope, route.hops = theirs.slope + objective.excess(weight), theirs.hops + 1
+        route.base, route.round = theirs.base, theirs.round
+        route.root = theirs.root if theirs.hops else hint(mac.node, 0, frames.ROOT_BITS)
+
+    def etx_tenths(self) -> int:
+        """Return the expected transmissions on the link to its parent, in tenths."""
+        prr = self.parent.quality(self._neighbours.bits) if self.parent else ONE
+        return 10 * ONE // max(ONE // 16, min(ONE, prr))

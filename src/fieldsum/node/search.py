@@ -1,23 +1,24 @@
-"""Look for the network, on a budget: with no clock, or with a clock and no route.
+"""Find the time, with no clock.
 
-A sensor searches hard for its first rounds, and then with its receiver on for under two per cent
-of the time, which costs under 1% of its battery in a week.
+A sensor listens on the rendezvous frequency: all the time at first, and then so little that a week
+costs under 1% of its battery. It also **solicits** the time, as often as other sensors send their
+scheduled frames. A base always hears that, and so does a sensor that has just ended a long search,
+since its neighbours are probably still searching.
 """
 
 from typing import Final
 
-from fieldsum.node.budget import SCHEDULED
-from fieldsum.node.control import SOLICITATION_POSITIONS
+from fieldsum.node.budget import FEWEST_EXTRAS, OPTIONAL, SCHEDULED, scheduled_frames
 from fieldsum.node.mac import ANY_FRAME, SEARCH, SOLICIT, Mac
 from fieldsum.protocol import frames
-from fieldsum.protocol.schedule import LAST_SLOT, LEAD_US, RENDEZVOUS, choice
+from fieldsum.protocol.schedule import HOUR_US, LEAD_US, RENDEZVOUS, choice
 
-EAGER_ROUNDS: Final = 7
-_EAGER_SEARCH_ROUNDS: Final = 12
-_EAGER_PERMILLE: Final = 333
-_PATIENT_PERMILLE: Final = 16
-_BURSTS: Final = 128
-_PHASE: Final = 4
+_EAGER_US: Final = HOUR_US
+_PATIENT_PERMILLE: Final = 14
+_BURSTS: Final = 32
+_ANSWERS: Final = 3
+"""The moments at which a solicitation may be answered."""
+_PHASE, _NONCE, _ANSWER = range(6, 9)
 
 
 class Search:
@@ -25,87 +26,64 @@ class Search:
         self.rounds = 0
         """Spent without a clock."""
         self._mac = mac
-        self._solicit_us: list[int] = []
+        self._nonce = 0
 
     def has_waited_long(self) -> bool:
-        return self.rounds > _EAGER_SEARCH_ROUNDS
+        return self.rounds * self._mac.schedule.round_us > _EAGER_US
 
-    def resume(self, is_patient: bool) -> None:
-        """Search for the time again: patiently, or from where the last search stopped."""
-        self._mac.clear()
-        self.rounds = max(self.rounds, _EAGER_SEARCH_ROUNDS if is_patient else 0)
-        self.listen_for_time()
+    def begin(self, is_patient: bool) -> None:
+        """Start to search: patiently, or from where the last search stopped."""
+        mac = self._mac
+        mac.clear()
+        self.rounds = max(self.rounds, _EAGER_US // mac.schedule.round_us if is_patient else 0)
+        self.listen()
+        mac.set_timer(mac.now_us, SOLICIT)
 
-    def listen_for_time(self) -> None:
-        """Sample the rendezvous frequency in short bursts for one round.
-
-        The neighbours all send within the same minute or so of each round. Bursts that cover the
-        whole round find that minute for less than one long listen would.
-        """
+    def listen(self) -> None:
+        """Listen for one round: throughout, or in bursts that cover it evenly."""
         mac, round_us = self._mac, self._mac.schedule.round_us
         self.rounds += 1
-        mac.round = -1 - self.rounds
-        permille = _PATIENT_PERMILLE if self.has_waited_long() else _EAGER_PERMILLE
-        period_us = round_us // _BURSTS
-        half_us = period_us * permille // 2000
-        first_us = mac.now_us + half_us + choice(mac.node, self.rounds, _PHASE, period_us)
-        mac.expect(ANY_FRAME, 0, 0, RENDEZVOUS, first_us, half_us, _BURSTS, period_us)
-        self._solicit_us = [mac.now_us + round_us // 2, mac.now_us + round_us - round_us // 64]
-        self.solicit_until(mac.now_us + round_us)
+        mac.round = -1
+        if self.has_waited_long():
+            period_us = round_us // _BURSTS
+            half_us = period_us * _PATIENT_PERMILLE // 2000
+            first_us = mac.now_us + half_us + choice(mac.node, self.rounds, _PHASE, period_us)
+            mac.expect(ANY_FRAME, 0, 0, RENDEZVOUS, first_us, half_us, _BURSTS, period_us)
+        else:
+            mac.scan(RENDEZVOUS, mac.now_us, mac.now_us + round_us)
         mac.set_timer(mac.now_us + round_us, SEARCH)
 
-    def solicit_until(self, until_us: int) -> None:
-        """Set the timers for those of this round's solicitations that are still to come."""
-        for at_us in self._solicit_us:
-            if self._mac.now_us < at_us < until_us:
-                self._mac.set_timer(at_us, SOLICIT)
-
     def solicit(self) -> None:
-        """Ask for a beacon. A base always hears this, and so may a sensor that has just joined."""
-        mac, at_us = self._mac, self._mac.now_us + LEAD_US
-        frame = mac.signer.seal(0, mac.node, 0, frames.encode_solicitation(mac.node))
+        """Ask for the time. The answer is signed with the nonce, so a recording is of no use."""
+        mac, schedule = self._mac, self._mac.schedule
+        at_us = mac.now_us + LEAD_US
+        self._nonce = choice(mac.node, mac.now_us >> 10 & 0x3FFFFFFF, _NONCE, 1 << 24)
+        frame = mac.signer.seal(0, 0, frames.SOLICITATION, frames.encode_solicitation(self._nonce))
         mac.send_sealed(RENDEZVOUS, frame, at_us, SCHEDULED)
-        half_us = (SOLICITATION_POSITIONS + 1) * mac.schedule.reply_us // 2
+        half_us = (_ANSWERS + 1) * schedule.reply_us // 2
         mac.expect(ANY_FRAME, 0, 0, RENDEZVOUS, at_us + half_us, half_us)
+        period_us = (HOUR_US - schedule.control_us) // (scheduled_frames(schedule)[0] + FEWEST_EXTRAS)
+        mac.set_timer(mac.now_us + period_us, SOLICIT)
 
-    def listen_for_invitations(self, waited_rounds: int, is_far: bool, drift_us: int) -> None:
-        """Listen as the beacon phase opens, when waves of joins begin.
-
-        A wave from afar may come at any time, so a sensor far from any route listens to the whole
-        phase, for its first few rounds.
-        """
-        mac, schedule = self._mac, self._mac.schedule
-        from_us = schedule.beacon_phase_us(0, mac.round) - drift_us
-        until_us = (
-            schedule.beacon_phase_us(0, mac.round) + schedule.invitation_us * 5 // 4 + drift_us
-        )
-        if is_far and waited_rounds < EAGER_ROUNDS:
-            until_us = schedule.control_end_us(mac.round)
-        frequency = schedule.beacon_frequency(mac.round)
-        mac.scan(frequency, mac.clock.local_us(from_us), mac.clock.local_us(until_us))
-
-    def follow_wave(self) -> None:
-        """Listen a while longer: an invitation has been heard, and others will follow it."""
-        mac, schedule = self._mac, self._mac.schedule
-        end_us = mac.clock.local_us(schedule.control_end_us(mac.round))
-        until_us = min(end_us, mac.now_us + 4 * schedule.invitation_us)
-        mac.extend_scan(schedule.beacon_frequency(mac.round), until_us)
-
-    def plan_listening_for_neighbours(self, slot: int) -> int:
-        """Return the slot in which to listen for announcements: often near its own, or any."""
-        mac = self._mac
-        if mac.round % 2:
-            return 2 + choice(mac.node, mac.round, _PHASE, LAST_SLOT - 2)
-        return max(2, slot - choice(mac.node, mac.round, _PHASE, 2 * mac.settings.slot_gap))
-
-    def listen_for_neighbours(self, slot: int) -> None:
-        mac = self._mac
-        from_us = mac.clock.local_us(mac.schedule.data_us(mac.node, slot, mac.round))
-        mac.scan(RENDEZVOUS, from_us, from_us + mac.schedule.slot_us * 2 // 3)
+    def read_time(self, frame: bytes) -> int:
+        """Return the network time at which an answer to the last solicitation started, or -1."""
+        body = self._mac.signer.unseal(0, self._nonce, frames.TIME, frame)
+        return -1 if body is None else 1000 * frames.decode_time(body)
 
     def listen_for_solicitations(self) -> None:
-        """Listen for one whole round: if this sensor waited long, so may its neighbours have."""
+        """Listen through one data phase, if this sensor's own search was long."""
         mac = self._mac
+        if self.has_waited_long():
+            until_us = mac.clock.local_us((mac.round + 1) * mac.schedule.round_us)
+            mac.scan(RENDEZVOUS, mac.now_us, until_us)
         self.rounds = 0
-        from_us = mac.clock.local_us(mac.schedule.control_end_us(mac.round))
-        mac.scan(RENDEZVOUS, from_us, from_us + mac.schedule.round_us)
+
+
+def answer_solicitation(mac: Mac, started_us: int, frame: bytes) -> None:
+    body = mac.signer.unseal(0, 0, frames.SOLICITATION, frame)
+    if body is not None:
+        nonce, reply_us = frames.decode_solicitation(body), mac.schedule.reply_us
+        at_us = started_us + (1 + choice(mac.node, nonce, _ANSWER, _ANSWERS)) * reply_us
+        at_ms = mac.clock.network_us(at_us) // 1000 + 1
+        answer = mac.signer.seal(0, nonce, frames.TIME, frames.encode_time(at_ms))
+        mac.send_sealed(RENDEZVOUS, answer, mac.clock.local_us(1000 * at_ms), OPTIONAL)

@@ -30,7 +30,6 @@ def decode_plan(data: bytes) -> Plan:
             area_of=np.array(values["area_of"], np.int64),
             bases=tuple(values["bases"]),
             exact=np.array(values.get("exact", [0] * len(values["area_of"])), np.int64),
-            slot_gap=values["slot_gap"],
             first_parent=np.array(values["first_parent"], np.int64),
             first_slot=np.array(values["first_slot"], np.int64),
         )

@@ -8,11 +8,11 @@ from functools import reduce
 import numpy as np
 from scipy.spatial import KDTree
 
-from fieldsum.node.objective import Objective
 from fieldsum.planner.plan import NO_AREA, Plan
 from fieldsum.planner.provisioning import radio_settings
 from fieldsum.planner.quantiser import choose_cell_steps, choose_cuts, exact_channels
-from fieldsum.planner.tree import assign_slots, choose_slot_gap, plan_tree, two_way_links
+from fieldsum.planner.tree import assign_slots, plan_tree, two_way_links
+from fieldsum.protocol.schedule import Schedule
 from fieldsum.query.model import Query
 from fieldsum.site import Site
 from fieldsum.site.history import SiteHistory
@@ -22,12 +22,9 @@ def make_plan(site: Site, queries: Iterable[Query] = ()) -> Plan:
     """Plan from the site and from those queries that are saved at the start."""
     empty = Plan(zlib.crc32(site.name.encode()), (), (), np.zeros(0, np.int64), ())
     plan = extend(empty, site, [query for query in queries if query.from_round == 0])
-    links = two_way_links(site)
-    slot_gap = choose_slot_gap(site, links)
-    objective = Objective(radio_settings(site, plan, b""))
-    parent = plan_tree(site, links, objective, plan.seed)
-    slot = assign_slots(parent, site.bases, slot_gap)
-    return replace(plan, slot_gap=slot_gap, first_parent=parent, first_slot=slot)
+    schedule = Schedule(radio_settings(site, plan, b""))
+    parent = plan_tree(site, two_way_links(site), plan.seed)
+    return replace(plan, first_parent=parent, first_slot=assign_slots(parent, site.bases, schedule))
 
 
 def current_plan(plan: Plan, sites: SiteHistory) -> Plan:

@@ -23,16 +23,14 @@ class Plan:
     bases: tuple[int, ...]
     exact: Ints = field(default_factory=lambda: np.zeros(0, np.int64))
     """By node id: a bit for each channel that it carries to the step. Fixed when it is added."""
-    slot_gap: int = 4
-    """See `protocol.settings.Settings`."""
     first_parent: Ints = field(default_factory=lambda: np.zeros(0, np.int64))
     first_slot: Ints = field(default_factory=lambda: np.zeros(0, np.int64))
     """By node id: the first tree. A node outside it has -1, and one added later has no entry."""
 
-    def first_children(self, node: int) -> list[tuple[int, int]]:
-        """Return the id and slot of each of a node's children in the first tree."""
+    def first_children(self, node: int) -> list[tuple[int, int, list[int]]]:
+        """Return the id, slot and members of each of a node's children in the first tree."""
         children = self._first_children.get(node, [])
-        return list(zip(children, self.first_slot[children].tolist(), strict=True))
+        return [(each, int(self.first_slot[each]), self.first_members(each)) for each in children]
 
     def first_members(self, node: int) -> list[int]:
         """Return a sensor and all that are below it in the first tree, ascending."""

@@ -11,6 +11,7 @@ from fieldsum.planner.plan import NO_AREA, Plan
 from fieldsum.planner.tree import Links, two_way_links
 from fieldsum.protocol.keys import network_key, node_key
 from fieldsum.protocol.payload.grid import Grid
+from fieldsum.protocol.schedule import LONGEST_ROUND_US
 from fieldsum.protocol.settings import Charges, Place, Provisioning, Settings
 from fieldsum.site import Site
 
@@ -23,7 +24,8 @@ class BaseSetup:
     channels_of: Callable[[int], int | None]
     """A bit for each probe that a sensor has, or None if there is no such sensor."""
     area_of: Sequence[int]
-    place: Place
+    roots: list[tuple[int, int, list[int]]]
+    """The id, slot and members of each of its children in the first tree."""
     exact: Sequence[int] = ()
     """See `Plan.exact`."""
 
@@ -43,11 +45,13 @@ def radio_settings(site: Site, plan: Plan, secret: bytes) -> Settings:
         round(1000 * radio.wake_mc),
         round(1000 * radio.frame_mc),
     )
+    round_us = round(1e6 * site.round_s)
+    radio_rounds = -(-round_us // LONGEST_ROUND_US)
     return Settings(
         network_key(secret),
         plan.seed,
-        round(1e6 * site.round_s),
-        plan.slot_gap,
+        round_us // radio_rounds,
+        radio_rounds,
         radio.frequencies,
         radio.max_frame_bytes,
         round(1e6 * radio.frame_s),
@@ -80,7 +84,7 @@ def base_setup(site: Site, plan: Plan, secret: bytes, base: int) -> BaseSetup:
         partial(node_key, secret),
         channels.get,
         plan.area_of.tolist(),
-        _place_below(plan, base),
+        plan.first_children(base),
         plan.exact.tolist(),
     )
 
@@ -91,20 +95,13 @@ def _first_place(site: Site, plan: Plan, sensor: int) -> Place | None:
     links, parent = _links(site), int(plan.first_parent[sensor])
     rows = slice(*np.searchsorted(links.src, [sensor, sensor + 1]))
     prr = {parent: 0.8} | dict(zip(links.dst[rows].tolist(), links.prr[rows].tolist(), strict=True))
-    placed = [node for node in prr if node < len(plan.first_slot) and plan.first_slot[node] >= 0]
-    placed.sort(key=lambda node: (node != parent, plan.first_slot[node] > 0, -prr[node]))
-    neighbours = [(node, int(plan.first_slot[node]), round(100 * prr[node])) for node in placed]
-    place = _place_below(plan, sensor)
-    place.parent, place.slot = parent, int(plan.first_slot[sensor])
-    place.neighbours = neighbours[:MAX_NEIGHBOURS]
-    return place
-
-
-def _place_below(plan: Plan, node: int) -> Place:
-    """Return a place that gives only a node's children in the first tree, and their members."""
-    place = Place(-1, 0, plan.first_children(node), [])
-    place.members = [plan.first_members(child) for child, _ in place.children]
-    return place
+    best = sorted(prr, key=lambda node: (node != parent, node not in site.bases, -prr[node]))
+    neighbours = [(node, round(100 * prr[node])) for node in best[:MAX_NEIGHBOURS]]
+    base, hops = parent, 1
+    while plan.first_slot[base] > 0:
+        base, hops = int(plan.first_parent[base]), hops + 1
+    slots = int(plan.first_slot[parent]), int(plan.first_slot[sensor])
+    return Place(parent, *slots, hops, base, plan.first_children(sensor), neighbours)
 
 
 @lru_cache(maxsize=1)

@@ -1,52 +1,63 @@
 """Encode and decode the body of each kind of frame. docs/wire-format.md gives the layouts.
 
-A data frame, a NACK and an accept do not name their sender: the receiver knows from the schedule
-whom to expect, and the tag confirms it. The other kinds may come from anyone, so they do.
+Most frames do not name their sender: the receiver knows from the schedule whom to expect, and the
+tag confirms it. A beacon, a join request and a solicitation may come from anyone, so they do.
 """
 
 from typing import Final
 
-from fieldsum.protocol.bitstream import MalformedFrameError
+from fieldsum.protocol.bitstream import BitReader, BitWriter, MalformedFrameError, bit_length
 from fieldsum.protocol.keys import TAG_BYTES
-from fieldsum.protocol.schedule import LAST_SLOT, hint
+from fieldsum.protocol.schedule import hint
 
 # The first byte. Its low six bits number a data frame's fragments, or hold a NACK's flags.
 DATA: Final = 0x00
-ANNOUNCEMENT: Final = 0x40
-NACK: Final = 0x80
-BEACON: Final = 0xC0
-INVITATION: Final = 0xC1
-JOIN: Final = 0xC2
-ACCEPT: Final = 0xC3
-SOLICITATION: Final = 0xC4
+NACK: Final = 0x40
+BEACON: Final = 0x80
+UPDATE: Final = 0x81
+INVITATION: Final = 0x82
+JOIN: Final = 0x83
+SOLICITATION: Final = 0x84
+TIME: Final = 0x85
+ANSWER: Final = 0x86
+
+# What became of a join request.
+REFUSED: Final = 0
+ADOPTED: Final = 1
+ALREADY_A_CHILD: Final = 2
 
 WANT_MEMBERS: Final = 1
 """A NACK's flag: the parent lacks the member list that the message refers to."""
 WANT_SUMS: Final = 2
 """A NACK's flag: the base could not solve the sums, and wants more."""
-WANT_HELP: Final = 4
-"""A NACK's flag: the child's helpers are to answer too."""
-WANT_NOTHING: Final = 8
+WANT_NOTHING: Final = 4
 """A NACK's flag that makes it an ACK, for a child that is unsure whether it is heard."""
 
-# What a parent's header says of one child.
-UNKNOWN: Final = -1
-MISSED: Final = -2
-MEMBERS_UNKNOWN: Final = -3
+# What became of a child's message, as its parent's header says.
+HEARD: Final = 0
+REPAIRED: Final = 1
+MISSED: Final = 2
+MEMBERS_UNKNOWN: Final = 3
+NOT_A_CHILD: Final = 4
 
-REFUSED: Final = 0
-ADOPTED: Final = 1
-ALREADY_A_CHILD: Final = 2
-
-NO_ROUTE: Final = 127 << 14
-"""The metric of a node that has no route to a base. Every other is less."""
-FRAGMENT_OVERHEAD_BYTES: Final = 1 + TAG_BYTES
-ANNOUNCEMENT_BYTES: Final = 7
-HEADER_BYTES: Final = 7
-MAX_AGE: Final = 63
+NO_ROUTE: Final = 1 << 19
+"""The cost of a node that has no route to a base. Every other is less."""
 MAX_HOPS: Final = 63
-MAX_CHILDREN: Final = 6
-_BASE_ACKS: Final = 7
+MAX_AGE: Final = 127
+MAX_CHILDREN: Final = 7
+MAX_HELPERS: Final = 4
+MAX_BUSY: Final = 7
+FILTER_BITS: Final = 60
+FRAGMENT_OVERHEAD_BYTES: Final = 1 + TAG_BYTES
+BASE_BITS: Final = 3
+ROOT_BITS: Final = 5
+HELPER_BITS: Final = 10
+
+_HINT_BITS: Final = 6
+_ROOT_HINT_BITS: Final = 9
+_JOINER_BITS: Final = 10
+_ID_ORDER: Final = 12
+_MAX_ID: Final = 1 << 24
 
 
 def kind_of(frame: bytes) -> int:
@@ -54,198 +65,176 @@ def kind_of(frame: bytes) -> int:
     return first if first >= BEACON else first & 0xC0
 
 
-def number(data: bytes, at: int, size: int) -> int:
-    """Read an unsigned big-endian number."""
-    if at + size > len(data):
-        raise MalformedFrameError("the frame ends in the middle of a field")
-    value = 0
-    for index in range(at, at + size):
-        value = value << 8 | data[index]
-    return value
+def _write_scaled(writer: BitWriter, number: int, precision: int) -> None:
+    """Write a number as a float: an exponent of 4 bits, and so many bits of mantissa."""
+    exponent = max(0, bit_length(number) - precision - 1)
+    code = (exponent << precision) + ((number + (1 << exponent >> 1)) >> exponent)
+    writer.fixed(min(code, (16 << precision) - 1), 4 + precision)
 
 
-def field(value: int, size: int) -> bytes:
-    """Write an unsigned big-endian number."""
-    return bytes([value >> 8 * (size - 1 - index) & 255 for index in range(size)])
+def _read_scaled(reader: BitReader, precision: int) -> int:
+    code = reader.fixed(4 + precision)
+    exponent = max(0, (code >> precision) - 1)
+    return (code - (exponent << precision)) << exponent
 
 
-def _slot(data: bytes, at: int) -> int:
-    slot = number(data, at, 1)
-    if slot > LAST_SLOT:
-        raise MalformedFrameError("there is no such slot")
-    return slot
+def _read_id(reader: BitReader) -> int:
+    node = reader.golomb(_ID_ORDER)
+    if node >= _MAX_ID:
+        raise MalformedFrameError("an id is too large")
+    return node
 
 
-def _pack_metric(metric: int) -> int:
-    """Round a metric up to a 10-bit float: 4 bits of exponent and 6 of mantissa."""
-    exponent, mantissa = 0, min(metric, NO_ROUTE)
-    while mantissa >= 128:
-        exponent, mantissa = exponent + 1, (mantissa + 1) >> 1
-    return (exponent << 6) + mantissa
+def _begin(kind: int) -> BitWriter:
+    writer = BitWriter()
+    writer.fixed(kind, 8)
+    return writer
 
 
-def _unpack_metric(code: int) -> int:
-    return code if code < 128 else (64 + (code & 63)) << ((code >> 6) - 1)
+class Route:
+    """A node's path to a base, as it tells its children and its neighbours."""
+
+    def __init__(self, cost: int, slope: int, hops: int, base: int, root: int, round_: int) -> None:
+        self.cost = cost
+        """What one more reading on this path costs the network: see `node/objective.py`."""
+        self.slope = slope
+        """The sum of the weights of its relays, which says how fast the cost rises with load."""
+        self.hops = hops
+        self.base = base
+        """The low bits of its base's id."""
+        self.root = root
+        """A hint of its last sensor's id."""
+        self.round = round_
+        """When the base last vouched for it: the sequence number of DSDV and Babel."""
+        self.is_calibrated = False
+        """The sender's clock has a rate that traces to a base."""
+
+    def exists(self) -> bool:
+        return self.cost < NO_ROUTE
+
+    def write(self, writer: BitWriter, round_: int) -> None:
+        _write_scaled(writer, min(self.cost, NO_ROUTE), 5)
+        _write_scaled(writer, self.slope, 2)
+        writer.fixed(self.hops, 6)
+        writer.fixed(self.base, BASE_BITS)
+        writer.fixed(self.root, ROOT_BITS)
+        writer.fixed(max(0, min(MAX_AGE, round_ - self.round)), 7)
+        writer.fixed(1 if self.is_calibrated else 0, 1)
+
+
+def _read_route(reader: BitReader, round_: int) -> Route:
+    cost, slope, hops = _read_scaled(reader, 5), _read_scaled(reader, 2), reader.fixed(6)
+    base, root = reader.fixed(BASE_BITS), reader.fixed(ROOT_BITS)
+    route = Route(cost, slope, hops, base, root, round_ - reader.fixed(7))
+    route.is_calibrated = reader.fixed(1) == 1
+    return route
 
 
 class Header:
-    """What a node tells its parent, its children and its neighbours. It opens every message."""
+    """What opens a sensor's message: a little for its parent, and the rest for its children."""
 
-    def __init__(self, metric: int, drain: int, base: int, feedback: int) -> None:
-        self.metric = metric
-        """What it costs the network to carry one more sensor's readings from here to a base."""
-        self.drain = drain
-        """How hard the sender works, from 0 to 63."""
-        self.base = base
-        """The low two bits of its base's id."""
-        self.feedback = feedback
+    def __init__(self, parent_hint: int) -> None:
+        self.parent_hint = parent_hint
+        self.wants_ack = False
+        self.next_slot = 0
+        """Its slot from the next round, or 0 if that is unchanged."""
+        self.route: Route | None = None
+        """With the two below, it is sent only by a sensor that has children."""
+        self.feedback = 0
         """For the children's aggregators: see docs/payload.md."""
-        self.is_calibrated = False
-        """Its clock's rate traces to a base, so others may learn theirs from it."""
-        self.parent_hint = 0
-        self.hops = 0
-        self.age = 0
-        """Rounds since a base vouched for this route: DSDV's sequence number, counted back."""
-        self.height = 0
-        """Hops from its furthest descendant. It is sent only in a branch that is short of slots."""
-        self.is_unsure = False
-        """It has not heard its parent lately, and asks for an ACK."""
-        self.is_copied = False
-        """An unasked copy of this message follows."""
-        self.gossip: tuple[int, int] | None = None
-        """The id and slot of one of its neighbours, which may be the hearer's too."""
-        self.help = 0
-        """How much the link to its parent needs helpers, from 0 to 3."""
-        self.is_lossy = False
-        """The link has lately lost messages, so even busy neighbours should help."""
-        self.is_leaving = False
-        """From the next round it has another parent."""
-        self.next_slot = -1
-        """Its slot from the next round, or -1 if that is unchanged."""
-        self.acks = b""
-        self.is_from_base = False
-        self.size = 0
-        """Of a decoded header, in bytes."""
+        self.acks: list[int] = []
 
-    def encode(self) -> bytes:
-        count = _BASE_ACKS if self.is_from_base else len(self.acks)
-        route = (_pack_metric(self.metric) << 6 | self.drain) << 6 | min(self.hops, MAX_HOPS)
-        link = ((self.parent_hint << 2 | self.help) << 3 | count) << 6 | self.feedback
-        flags = (
-            (self.is_lossy << 1 | self.is_calibrated) << 1 | self.is_copied
-        ) << 1 | self.is_leaving
-        flags = (flags << 1 | (self.next_slot >= 0)) << 1 | (self.gossip is not None)
-        data = field(route << 2 | self.base, 3) + field(link << 6 | flags, 3)
-        data += bytes([(min(self.age, MAX_AGE) << 1 | self.is_unsure) << 1 | (self.height > 0)])
-        if self.height:
-            data += bytes([min(self.height, MAX_HOPS)])
-        if self.next_slot >= 0:
-            data += bytes([self.next_slot])
-        if self.gossip is not None:
-            data += field(self.gossip[0], 3) + bytes([self.gossip[1]])
-        if self.is_from_base:
-            data += bytes([len(self.acks)])
-        return data + self.acks
+    def write(self, writer: BitWriter, round_: int) -> None:
+        writer.fixed(self.parent_hint << 1 | (1 if self.wants_ack else 0), _HINT_BITS + 1)
+        writer.fixed(1 if self.next_slot else 0, 1)
+        if self.next_slot:
+            writer.fixed(self.next_slot, 8)
+        writer.fixed(0 if self.route is None else 1, 1)
+        if self.route is not None:
+            self.route.write(writer, round_)
+            writer.fixed(self.feedback << 3 | len(self.acks), 9)
+            for ack in self.acks:
+                writer.fixed(ack, _HINT_BITS + 2)
 
-    def ack_for(self, child: int, round_: int) -> int:
-        """Return a child's feedback, doubled, plus 1 if its link is lossy; or why it has none."""
-        acks = self.acks
-        if self.is_from_base:
-            wanted = hint(child, round_, acks[0]) & 511 if acks else -1
-            for at in range(1, len(acks) - 1, 2):
-                entry = acks[at] << 8 | acks[at + 1]
-                if entry >> 7 == wanted:
-                    return entry & 127
-            return UNKNOWN
-        wanted = hint(child, round_) & 127
-        for entry in acks:
-            if entry >> 1 == wanted:
-                return self.feedback << 1 | entry & 1
-        for reason in (MISSED, MEMBERS_UNKNOWN):
-            if sensor_refusal(child, round_, reason) in acks:
-                return reason
-        return UNKNOWN
+    def outcome_for(self, child: int, round_: int) -> int:
+        """Return what became of a child's message. If two children share a hint, the worse."""
+        wanted = parent_hint(child, round_)
+        outcomes = [ack & 3 for ack in self.acks if ack >> 2 == wanted]
+        return max(outcomes) if outcomes else NOT_A_CHILD
 
 
-def decode_header(data: bytes, at: int = 0) -> Header:
-    route, link = number(data, at, 3), number(data, at + 3, 3)
-    header = Header(_unpack_metric(route >> 14), route >> 8 & 63, route & 3, link >> 6 & 63)
-    header.hops, header.parent_hint, header.help = route >> 2 & 63, link >> 17, link >> 15 & 3
-    header.is_calibrated, header.is_copied = link & 16 != 0, link & 8 != 0
-    header.is_lossy, header.is_leaving = link & 32 != 0, link & 4 != 0
-    end, count = at + HEADER_BYTES, link >> 12 & 7
-    last = number(data, end - 1, 1)
-    header.age, header.is_unsure = last >> 2, last & 2 != 0
-    if last & 1:
-        header.height = number(data, end, 1)
-        end += 1
-    if link & 2:
-        header.next_slot = _slot(data, end)
-        end += 1
-    if link & 1:
-        header.gossip = (number(data, end, 3), _slot(data, end + 3))
-        end += 4
-    if count == _BASE_ACKS:
-        header.is_from_base, count = True, number(data, end, 1)
-        end += 1
-    if end + count > len(data):
-        raise MalformedFrameError("the frame ends among its acknowledgements")
-    header.acks = data[end : end + count]
-    header.size = end + count - at
+def read_header(reader: BitReader, round_: int) -> Header:
+    header = Header(reader.fixed(_HINT_BITS))
+    header.wants_ack = reader.fixed(1) == 1
+    header.next_slot = reader.fixed(8) if reader.fixed(1) else 0
+    if reader.fixed(1):
+        header.route, header.feedback = _read_route(reader, round_), reader.fixed(6)
+        header.acks = [reader.fixed(_HINT_BITS + 2) for _ in range(reader.fixed(3))]
     return header
 
 
-def sensor_ack(child: int, round_: int, is_lossy: bool) -> int:
-    """Return the byte with which a sensor acknowledges a child."""
-    return (hint(child, round_) & 127) << 1 | (1 if is_lossy else 0)
+def parent_hint(node: int, round_: int) -> int:
+    """Return the bits that name one end of a link to the other. A clash lasts one round."""
+    return hint(node, round_, _HINT_BITS)
 
 
-def sensor_refusal(child: int, round_: int, reason: int) -> int:
-    """Return the byte that takes its place: `MISSED` or `MEMBERS_UNKNOWN`."""
-    return hint(child, round_, -reason) & 255
+def base_hint(base: int) -> int:
+    return base & ((1 << BASE_BITS) - 1)
 
 
-def parent_hint(parent: int, round_: int) -> int:
-    return hint(parent, round_) & 127
-
-
-def base_ack(child: int, round_: int, salt: int, feedback: int, is_lossy: bool) -> bytes:
-    """Return the two bytes with which a base acknowledges a child. The salt keeps hints apart."""
-    word = (hint(child, round_, salt) & 511) << 7 | feedback << 1 | (1 if is_lossy else 0)
-    return field(word, 2)
+def sensor_ack(child: int, round_: int, outcome: int) -> int:
+    return parent_hint(child, round_) << 2 | outcome
 
 
 def max_roots(max_frame_bytes: int) -> int:
     """Return how many children a base can acknowledge in one frame, with distinct hints."""
-    return min(48, (max_frame_bytes - FRAGMENT_OVERHEAD_BYTES - HEADER_BYTES - 2) // 2)
+    return min(56, 8 * (max_frame_bytes - FRAGMENT_OVERHEAD_BYTES - 2) // (_ROOT_HINT_BITS + 8))
+
+
+def encode_base_acks(round_: int, acks: list[tuple[int, int, int]]) -> bytes:
+    """Return a base's message, from the id, the outcome and the feedback of each of its children.
+
+    It opens with a salt under which no two of them share a hint.
+    """
+    salt = 0
+    while salt < 255 and len({_root_hint(ack[0], round_, salt) for ack in acks}) < len(acks):
+        salt += 1
+    writer = _begin(DATA)
+    writer.fixed(salt << 8 | len(acks), 16)
+    for root, outcome, feedback in acks:
+        writer.fixed(_root_hint(root, round_, salt) << 8 | outcome << 6 | feedback, 17)
+    return writer.to_bytes()
+
+
+def decode_base_ack(body: bytes, root: int, round_: int) -> tuple[int, int]:
+    """Return the outcome and the feedback that a base's message has for one of its children."""
+    reader = BitReader(body[1:])
+    wanted = _root_hint(root, round_, reader.fixed(8))
+    for _ in range(reader.fixed(8)):
+        entry = reader.fixed(17)
+        if entry >> 8 == wanted:
+            return entry >> 6 & 3, entry & 63
+    return NOT_A_CHILD, 0
+
+
+def _root_hint(root: int, round_: int, salt: int) -> int:
+    return hint(root, (round_ & 0xFFFF) << 8 | salt, _ROOT_HINT_BITS)
 
 
 def encode_fragment(index: int, count: int, chunk: bytes) -> bytes:
     return bytes([DATA | index << 3 | count - 1]) + chunk
 
 
-def decode_fragment(body: bytes) -> tuple[int, int, bytes]:
-    """Return the index, the count and the chunk of a data frame or an announcement."""
-    if body[0] == ANNOUNCEMENT:
-        return 0, 1, body[1 + ANNOUNCEMENT_BYTES :]
-    index, count = body[0] >> 3 & 7, (body[0] & 7) + 1
-    if body[0] >= ANNOUNCEMENT or index >= count:
-        raise MalformedFrameError("this is not a fragment of a message")
-    return index, count, body[1:]
-
-
-def encode_announcement(sender: int, round_: int, slot: int, message: bytes) -> bytes:
-    """Return a copy of a whole message from which a sensor with no clock can tell the time."""
-    return bytes([ANNOUNCEMENT]) + field(sender, 3) + field(round_, 3) + bytes([slot]) + message
-
-
-def decode_announcement(body: bytes) -> tuple[int, int, int]:
-    """Return the sender, the round and the slot."""
-    return number(body, 1, 3), number(body, 4, 3), _slot(body, 7)
+def decode_fragment(frame: bytes) -> tuple[int, int]:
+    """Return a data frame's index, and the number of fragments in its message."""
+    index, count = frame[0] >> 3 & 7, (frame[0] & 7) + 1
+    if index >= count:
+        raise MalformedFrameError("a fragment lies beyond the end of its message")
+    return index, count
 
 
 def encode_nack(flags: int, held: int) -> bytes:
-    """`held` has a bit for each fragment that need not be sent again."""
+    """Return a NACK. `held` has a bit for each fragment that need not be sent again."""
     return bytes([NACK | flags, held]) if held else bytes([NACK | flags])
 
 
@@ -253,62 +242,149 @@ def decode_nack(body: bytes) -> tuple[int, int]:
     return body[0] & 63, body[1] if len(body) > 1 else 0
 
 
-class Beacon:
-    """A node's route and time. An invitation also says that it is listening for join requests."""
+class Status:
+    """A node's place in the tree. It is the body of an update, and of the answer to a join."""
 
-    def __init__(self, kind: int, sender: int, round_: int, at_ms: int, header: Header) -> None:
-        self.kind = kind
+    def __init__(self, route: Route, slot: int, parent: int) -> None:
+        self.route = route
+        self.slot = slot
+        self.parent = parent
+        """Its own id if it has none."""
+        self.weight = 0
+        """How much it relays: see `node/objective.py`."""
+        self.busy = 0
+        """How unwilling it is to be a helper, up to `MAX_BUSY`."""
+        self.has_room = False
+        """It would accept another child."""
+        self.feedback = 0
+
+    def write(self, writer: BitWriter, round_: int) -> None:
+        self.route.write(writer, round_)
+        writer.fixed(self.slot, 8)
+        writer.golomb(self.parent, _ID_ORDER)
+        _write_scaled(writer, self.weight, 2)
+        writer.fixed((self.busy << 1 | (1 if self.has_room else 0)) << 6 | self.feedback, 10)
+
+    def encode(self, kind: int, round_: int) -> bytes:
+        writer = _begin(kind)
+        self.write(writer, round_)
+        return writer.to_bytes()
+
+
+def _read_status(reader: BitReader, round_: int) -> Status:
+    route, slot = _read_route(reader, round_), reader.fixed(8)
+    status = Status(route, slot, _read_id(reader))
+    status.weight, rest = _read_scaled(reader, 2), reader.fixed(10)
+    status.busy, status.has_room, status.feedback = rest >> 7, rest & 64 != 0, rest & 63
+    return status
+
+
+def decode_status(body: bytes, round_: int) -> Status:
+    return _read_status(BitReader(body[1:]), round_)
+
+
+class Beacon:
+    """A node's status, and what it knows of its links, like OLSR's HELLO. It also gives the time."""
+
+    def __init__(self, sender: int, round_: int, status: Status) -> None:
         self.sender = sender
         self.round = round_
-        self.at_ms = at_ms
-        """When the frame starts, from the start of the round."""
-        self.header = header
-        """Its `next_slot` is the slot that is in force."""
+        self.status = status
+        self.heard = 0
+        """A Bloom filter of the neighbours that it hears well."""
+        self.gossip = sender
+        """One of those, which may be the hearer's neighbour too."""
+        self.helpers: list[int] = []
+        """A hint of each of the neighbours that it asks to overhear its messages."""
 
-    def encode(self) -> bytes:
-        names = field(self.sender, 3) + field(self.round, 3) + field(self.at_ms, 3)
-        return bytes([self.kind]) + names + self.header.encode()
+    def encode(self, max_bytes: int) -> bytes:
+        """Return the body. On a radio with short frames, the last helpers are left out."""
+        writer = _begin(BEACON)
+        writer.golomb(self.sender, _ID_ORDER)
+        writer.fixed(self.round, 24)
+        self.status.write(writer, self.round)
+        writer.fixed(self.heard, FILTER_BITS)
+        names = BitWriter()
+        names.golomb(self.gossip, _ID_ORDER)
+        if writer.length + names.length <= 8 * max_bytes:
+            writer.extend(names)
+            for helper in self.helpers[: (8 * max_bytes - writer.length) // HELPER_BITS]:
+                writer.fixed(helper, HELPER_BITS)
+        return writer.to_bytes()
 
 
 def decode_beacon(body: bytes) -> Beacon:
-    header = decode_header(body, 10)
-    if header.next_slot < 0:
-        raise MalformedFrameError("a beacon must give its sender's slot")
-    return Beacon(body[0], number(body, 1, 3), number(body, 4, 3), number(body, 7, 3), header)
+    reader = BitReader(body[1:])
+    sender, round_ = _read_id(reader), reader.fixed(24)
+    beacon = Beacon(sender, round_, _read_status(reader, round_))
+    beacon.heard = reader.fixed(FILTER_BITS)
+    if reader.remaining > _ID_ORDER:
+        beacon.gossip = _read_id(reader)
+        count = min(MAX_HELPERS, reader.remaining // HELPER_BITS)
+        beacon.helpers = [reader.fixed(HELPER_BITS) for _ in range(count)]
+    return beacon
 
 
 class Join:
-    """A request to become, or to stay, a node's child. With slot 0 it only asks for its route."""
+    """A request to become, or to stay, a node's child."""
 
-    def __init__(self, sender: int, slot: int, is_deferred: bool, is_urgent: bool) -> None:
+    def __init__(self, sender: int, slot: int, is_urgent: bool) -> None:
         self.sender = sender
         self.slot = slot
-        self.is_deferred = is_deferred
-        """It takes effect in the next round, after the sender has told its present parent."""
+        """The slot that it would keep, or 0 for any."""
         self.is_urgent = is_urgent
-        """The sender has been without a route for some time."""
+        """The sender has no working parent."""
 
     def encode(self) -> bytes:
-        flags = (1 if self.is_deferred else 0) | (2 if self.is_urgent else 0)
-        return bytes([JOIN]) + field(self.sender, 3) + bytes([self.slot, flags])
+        writer = _begin(JOIN)
+        writer.golomb(self.sender, _ID_ORDER)
+        writer.fixed(self.slot << 1 | (1 if self.is_urgent else 0), 9)
+        return writer.to_bytes()
 
 
 def decode_join(body: bytes) -> Join:
-    flags = number(body, 5, 1)
-    return Join(number(body, 1, 3), _slot(body, 4), flags & 1 == 1, flags & 2 == 2)
+    reader = BitReader(body[1:])
+    sender, slot = _read_id(reader), reader.fixed(8)
+    return Join(sender, slot, reader.fixed(1) == 1)
 
 
-def encode_accept(verdict: int, at_ms: int, header: Header) -> bytes:
-    """Answer a join request. `at_ms` and `header` are as in a beacon."""
-    return bytes([ACCEPT, verdict]) + field(at_ms, 3) + header.encode()
+def encode_answer(status: Status, round_: int, verdicts: list[tuple[int, int]]) -> bytes:
+    """Return the one answer to all of a window's join requests, from each one's id and verdict."""
+    writer = _begin(ANSWER)
+    status.write(writer, round_)
+    for node, verdict in verdicts:
+        writer.fixed(hint(node, round_, _JOINER_BITS) << 2 | verdict, _JOINER_BITS + 2)
+    return writer.to_bytes()
 
 
-def decode_accept(body: bytes) -> tuple[int, int, Header]:
-    header = decode_header(body, 5)
-    if header.next_slot < 0:
-        raise MalformedFrameError("an accept must give its sender's slot")
-    return body[1], number(body, 2, 3), header
+def decode_answer(body: bytes, node: int, round_: int) -> tuple[Status, int]:
+    """Return the sender's status, and its verdict on one node: -1 if it heard no request."""
+    reader = BitReader(body[1:])
+    status = _read_status(reader, round_)
+    while reader.remaining >= _JOINER_BITS + 2:
+        if reader.fixed(_JOINER_BITS) == hint(node, round_, _JOINER_BITS):
+            return status, reader.fixed(2)
+        reader.fixed(2)
+    return status, -1
 
 
-def encode_solicitation(sender: int) -> bytes:
-    return bytes([SOLICITATION]) + field(sender, 3)
+def encode_solicitation(nonce: int) -> bytes:
+    """Return the frame with which a sensor that has no clock asks for the time."""
+    writer = _begin(SOLICITATION)
+    writer.fixed(nonce, 24)
+    return writer.to_bytes()
+
+
+def decode_solicitation(body: bytes) -> int:
+    return BitReader(body[1:]).fixed(24)
+
+
+def encode_time(at_ms: int) -> bytes:
+    """Return the answer to a solicitation: when it starts, in network time."""
+    writer = _begin(TIME)
+    writer.fixed(at_ms, 48)
+    return writer.to_bytes()
+
+
+def decode_time(body: bytes) -> int:
+    return BitReader(body[1:]).fixed(48)

@@ -100,5 +100,5 @@ class Node(Protocol):
 
     def wake(self, now_us: int) -> Step: ...
 
-    def hear(self, now_us: int, started_us: int, frame: bytes) -> Step | None:
+    def hear(self, now_us: int, started_us: int, frame: bytes, snr_db: int) -> Step | None:
         """A frame has ended. None leaves the last step's windows and wake-up in force."""

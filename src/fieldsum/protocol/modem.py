@@ -20,7 +20,7 @@ from typing import NamedTuple, Self
 from fieldsum.errors import FieldsumError
 from fieldsum.protocol.hardware import Node, Send, Step
 
-_CALL = struct.Struct(">QQBqq")
+_CALL = struct.Struct(">QQBqqh")
 _REPLY = struct.Struct(">QQBqqH")
 _TAG_BYTES = 16
 
@@ -50,17 +50,20 @@ class Call(NamedTuple):
     started_us: int = 0
     frame: bytes = b""
     nonce: int = 0
+    snr_db: int = 0
 
     def encode(self, key: bytes) -> bytes:
-        head = _CALL.pack(self.number, self.nonce, self.kind, self.now_us, self.started_us)
+        head = _CALL.pack(
+            self.number, self.nonce, self.kind, self.now_us, self.started_us, self.snr_db
+        )
         return _signed(head + self.frame, key, b"call")
 
     @classmethod
     def decode(cls, datagram: bytes, key: bytes) -> Self:
         data = _checked(datagram, key, b"call")
         try:
-            number, nonce, kind, now_us, started_us = _CALL.unpack_from(data)
-            return cls(number, Kind(kind), now_us, started_us, data[_CALL.size :], nonce)
+            number, nonce, kind, now_us, started_us, snr_db = _CALL.unpack_from(data)
+            return cls(number, Kind(kind), now_us, started_us, data[_CALL.size :], nonce, snr_db)
         except (struct.error, ValueError):
             raise ModemError(f"a datagram of {len(data)} bytes is not a modem's call") from None
 
@@ -136,7 +139,9 @@ class Modem:
             return Reply(call.number, Outcome.NOT_STARTED)
         if call.kind == Kind.WAKE:
             return Reply.of(call.number, self._station.wake(call.now_us))
-        return Reply.of(call.number, self._station.hear(call.now_us, call.started_us, call.frame))
+        return Reply.of(
+            call.number, self._station.hear(call.now_us, call.started_us, call.frame, call.snr_db)
+        )
 
 
 def modem_key(secret: bytes, base: int) -> bytes:

@@ -1,13 +1,15 @@
 """When, and on which frequency, each frame of a round is sent.
 
-The schedule is autonomous, as in Orchestra (Duquennoy et al. 2015): every time and frequency is a
-hash of a node's id and the round, so nothing is negotiated. A round has three phases:
+The schedule is autonomous, as in Orchestra (Duquennoy et al. 2015): a node's cells follow from its
+id and the round, so whoever knows the id can listen. A round has three phases:
 
-    | join cells | beacons, outwards from the base | data, inwards to the base        | close |
-    0           3%                                14%                               96%
+    | join requests | beacons, and updates outwards from the base | data, inwards | close |
+    0              3%                                            18%             96%
 
-A node's **slot** is its rank: 0 for a base, and higher than its parent's for a sensor. Beacons go
-in rising order of slot and data in falling order, so either can cross the network in one round.
+A node's **slot** says when it sends its data: 0 for a base, which is last, and higher than its
+parent's for a sensor. Its **hops** from the base say when it sends an update. So data crosses the
+whole tree inwards in one round, and an update crosses 16 hops outwards.
+
 All times are network time, in microseconds.
 """
 
@@ -19,30 +21,37 @@ from fieldsum.protocol.settings import Settings
 if TYPE_CHECKING:
     from mypy_extensions import i64
 
-LAST_SLOT: Final = 127
-SLOT_STEP: Final = 3
-"""The most that a slot is adjusted in a round, and so how far its neighbours look for it."""
+HOUR_US: Final = 3_600_000_000
+LONGEST_ROUND_US: Final = 600_000_000
+"""Where readings are wanted less often, the radio keeps several rounds for each."""
+LAST_SLOT: Final = 255
 RENDEZVOUS: Final = 0
-"""The frequency of every copy, and so the one on which a sensor with no clock listens."""
+"""The frequency of every second round's beacons, on which a sensor with no clock listens."""
 LEAD_US: Final = COMPUTE_US + 5_000
 """How far ahead a frame is committed, with a margin for the crystal's error."""
-COPY: Final = 15
-"""The number of the attempt that is sent unasked. It takes the place of the first NACK."""
-HELPER_POSITIONS: Final = 3
+BEACON_ROUNDS: Final = 3
+"""A sensor sends one beacon in so many rounds."""
 MAX_FRAGMENTS: Final = 8
+NACKS: Final = 6
+"""The most that a parent sends for one message."""
+POSITIONS: Final = 3
+"""The frames that may answer one NACK."""
+UPDATE_COPIES: Final = 2
+BASE_COPIES: Final = 2
+"""A base has no helpers and no battery, so it sends its acknowledgements twice."""
+JOIN_CELLS: Final = 4
+INVITED_CELLS: Final = 16
+"""The cells for join requests at the start of a round, and after an invitation."""
 
-_RETRY_TENTHS: Final = (6, 12, 18, 24, 30, 36, 42, 52, 66, 82)
-"""When a parent sends each NACK, in tenths of a slot after the first attempt. They spread out, so
-that the later ones outlast a fade."""
-_SPARE_HOPS: Final = 6
-_TIME: Final = 1
-_FREQUENCY: Final = 2
-_JOIN: Final = 3
-_BEACON: Final = 4
-_HINT: Final = 5
-_GAP: Final = 6
-_CHOICE: Final = 7
-_RETRY: Final = 8
+_MOST_STEPS: Final = 16
+_MESSAGE_US: Final = 1_000_000
+"""The time for all the fragments of one message."""
+_LONGEST_JOIN_BYTES: Final = 16
+_JOIN_BYTES: Final = 10
+_CELL_MARGIN_US: Final = 10_000
+_ROOT_SLOTS: Final = 32
+"""A base hears all its children, so they spread over this many slots."""
+_TIME, _FREQUENCY, _RETRY, _JOIN, _BEACON, _UPDATE, _HINT, _GAP, _CHOICE = range(1, 10)
 
 
 def mix(first: int, second: int, third: int) -> int:
@@ -57,9 +66,9 @@ def mix(first: int, second: int, third: int) -> int:
     return state ^ state >> 16
 
 
-def hint(node: int, round_: int, salt: int = 0) -> int:
-    """Return a hash of an id, whose low bits name a node on the air. A clash lasts one round."""
-    return mix(node, round_, _HINT + (salt << 8))
+def hint(node: int, salt: int, bits: int) -> int:
+    """Return a hash of an id, which names a node on the air in a few bits."""
+    return mix(node, salt, _HINT) & ((1 << bits) - 1)
 
 
 def choice(node: int, round_: int, purpose: int, limit: int) -> int:
@@ -67,89 +76,127 @@ def choice(node: int, round_: int, purpose: int, limit: int) -> int:
     return mix(node, round_, _CHOICE + (purpose << 8)) % limit
 
 
-def preferred_gap(node: int, parent_slot: int, slot_gap: int, height: int) -> int:
-    """Return how many slots before its parent a sensor would like to send.
-
-    Gaps are longest near a base, where most is at stake, and a base's children also spread out,
-    since it hears all of them. But the slots that are left must do for the `height` hops below the
-    sensor, and for a few more that may join.
-    """
-    if parent_slot == 0:
-        gap = slot_gap + 2 + mix(node, 0, _GAP) % 11
-    else:
-        gap = slot_gap + (1 if parent_slot < 4 * slot_gap else 0)
-    share = (LAST_SLOT - parent_slot) // (height + _SPARE_HOPS)
-    return (
-        gap
-        if share >= slot_gap
-        else max(1, share + (mix(node, 0, _GAP) % 4 if not parent_slot else 0))
-    )
+def has_beacon(node: int, round_: int) -> bool:
+    """Return whether it is a sensor's turn to send a beacon. A base sends one in every round."""
+    return (node + round_) % BEACON_ROUNDS == 0
 
 
 class Schedule:
     def __init__(self, settings: Settings) -> None:
         self.round_us = round_us = settings.round_us
         self._frequencies = settings.frequencies
-        self._joins_us = round_us * 3 // 100
-        self._beacons_us = round_us * 11 // 100
+        self._hour_rounds = HOUR_US // round_us
+        self.joins_us = round_us * 3 // 100
+        self.control_us = round_us * 18 // 100
         self._close_us = round_us * 96 // 100
-        self.slot_us = round_us * 82 // 100 // (LAST_SLOT + 1)
+        self._slot_us = (self._close_us - self.control_us) // (LAST_SLOT + 1)
         self.spacing_us = settings.air_us(settings.max_frame_bytes) + 10_000
-        """Between the fragments of a message, and between the helpers that answer one NACK."""
-        self.reply_us = settings.air_us(16) + LEAD_US
+        """Between the fragments of a message, and between the answers to one NACK."""
+        self.reply_us = settings.air_us(_LONGEST_JOIN_BYTES) + LEAD_US
         """From the start of a NACK or a join request to the start of its answer."""
-        self.invitation_us = self._beacons_us // 24
-        """How long a node listens for join requests after it has invited them."""
-        self.fragments = max(2, min(MAX_FRAGMENTS, self.slot_us // 4 // self.spacing_us))
-        self._retries_us = [0]
-        for tenths in _RETRY_TENTHS:
-            soonest_us = self._retries_us[-1] + self.fragments * self.spacing_us + 3 * self.reply_us
-            self._retries_us.append(max(soonest_us, self.slot_us * tenths // 10))
-        self.attempts = len(self._retries_us)
+        self.fragments = max(2, min(MAX_FRAGMENTS, _MESSAGE_US // self.spacing_us))
+        self.copy_us = (self.fragments - 1) * self.spacing_us + LEAD_US // 2
+        """From a message to its copy."""
+        self.jitter_us = max(self._slot_us, 2 * self.fragments * self.spacing_us)
+        """How far into its slot a message may start."""
+        self._first_nack_us = self.fragments * self.spacing_us + LEAD_US
+        self.exchange_us = self.reply_us + POSITIONS * self.spacing_us
+        """A NACK and its answers."""
+        self._nack_period_us = self.exchange_us + LEAD_US + self.reply_us
+        needed_us = self.jitter_us + self._first_nack_us + 2 * self._nack_period_us
+        self.least_gap = needed_us // self._slot_us + 1
+        """The slots between a child and its parent that leave time for two NACKs."""
+        self.cell_us = settings.air_us(_JOIN_BYTES) + _CELL_MARGIN_US
+        self._answer_us = 2 * self.reply_us
+        least_step_us = 3 * (INVITED_CELLS * self.cell_us + self._answer_us)
+        self.steps = max(1, min(_MOST_STEPS, (self.control_us - self.joins_us) // least_step_us))
+        """The hops that an update crosses in one round."""
+        self._step_us = (self.control_us - self.joins_us) // self.steps
 
-    def retry_us(self, node: int, round_: int, attempt: int) -> int:
-        """Return the time from a node's first attempt to its copy, or to the NACK for another.
+    # Slots.
 
-        It is jittered, or two nodes whose first attempts collided would collide in all the rest.
+    def preferred_slot(self, node: int, parent_slot: int) -> int:
+        """Return the slot that a sensor would like. It may be beyond `LAST_SLOT`.
+
+        The gap is a share of the slots that are left: widest near the base, where most is at
+        stake, and narrower as a path grows, so that about 50 hops fit.
         """
-        jitter_us = mix(node, round_, _RETRY + (attempt << 8)) % self.reply_us
-        return self._retries_us[1 if attempt == COPY else attempt] + jitter_us
+        draw = mix(node, 0, _GAP)
+        if parent_slot == 0:
+            return 2 * self.least_gap + draw % _ROOT_SLOTS
+        return parent_slot + self.least_gap + (LAST_SLOT - parent_slot) * (10 + draw % 21) // 1000
+
+    def slot_under(self, node: int, slot: int, parent_slot: int) -> int:
+        """Return a sensor's slot under a parent: as it was, unless that would be too late.
+
+        Both ends of a link apply this rule, so a parent that moves needs no answer. A slot of 0
+        stands for none.
+        """
+        if slot == 0:
+            return self.preferred_slot(node, parent_slot)
+        least = parent_slot + self.least_gap
+        return slot if slot >= least else least + mix(node, 0, _GAP) % 2
+
+    # Data. Times repeat every hour, so that each hour holds the same number of messages.
 
     def data_us(self, node: int, slot: int, round_: int) -> int:
-        """Return when a node first sends its message."""
-        jitter_us = mix(node, round_, _TIME) % (self.slot_us * 3 // 4)
-        return round_ * self.round_us + self._close_us - slot * self.slot_us + jitter_us
+        """Return when a node sends its message."""
+        jitter_us = mix(node, round_ % self._hour_rounds, _TIME) % self.jitter_us if slot else 0
+        return round_ * self.round_us + self._close_us - slot * self._slot_us + jitter_us
+
+    def nack_us(self, node: int, round_: int, attempt: int) -> int:
+        """Return the time from a node's message to its parent's NACK, counted from 1.
+
+        It is jittered, or two nodes whose messages collided would collide in every repeat.
+        """
+        jitter_us = mix(node, round_, _RETRY + (attempt << 8)) % self.reply_us
+        return self._first_nack_us + (attempt - 1) * self._nack_period_us + jitter_us
 
     def data_frequency(self, node: int, round_: int, attempt: int) -> int:
-        """Return the frequency of one attempt, and of the NACK that asks for it."""
-        if attempt == COPY:
-            return RENDEZVOUS
-        # Attempts step through the frequencies, and leave the busy one alone if they can.
-        first = 1 if self._frequencies > 2 else 0
-        count, draw = self._frequencies - first, mix(node, round_, _FREQUENCY)
-        return first + (draw + attempt * (1 + (draw >> 16) % max(1, count - 1))) % count
+        """Return the frequency of a message (attempt 0), or of a NACK and its answers."""
+        count, draw = self._frequencies, mix(node, round_, _FREQUENCY)
+        return (draw + attempt * (1 + (draw >> 16) % max(1, count - 1))) % count
 
-    def join_us(self, node: int, round_: int, draw: int = 0) -> int:
-        """Return when a sensor listens for join requests. A base always does, so any draw does."""
-        first_us = 3 * LEAD_US
-        span_us = max(1, self._joins_us - first_us - 2 * self.reply_us)
-        return round_ * self.round_us + first_us + mix(node, round_, _JOIN + (draw << 8)) % span_us
+    # Control.
 
-    def join_frequency(self, node: int, round_: int) -> int:
-        return mix(round_, node, _JOIN) % self._frequencies
+    def join_us(self, node: int, round_: int) -> int:
+        """Return the first of a sensor's cells for join requests. A base listens at any time."""
+        span_us = max(1, self.joins_us - JOIN_CELLS * self.cell_us - 2 * self._answer_us)
+        return round_ * self.round_us + self._answer_us + mix(node, round_, _JOIN) % span_us
 
-    def beacon_phase_us(self, slot: int, round_: int) -> int:
-        """Return when this slot's turn in the beacon phase begins."""
-        return round_ * self.round_us + self._joins_us + slot * self._beacons_us // (LAST_SLOT + 4)
-
-    def beacon_us(self, node: int, slot: int, round_: int) -> int:
-        """Return when a node sends a beacon, if it has one. It is a whole millisecond."""
-        jitter_us = mix(node, round_, _BEACON) % (2 * self._beacons_us // (LAST_SLOT + 4))
-        return (self.beacon_phase_us(slot, round_) + jitter_us) // 1000 * 1000
+    def beacon_us(self, node: int, round_: int) -> int:
+        """Return when a node sends its beacon, in a round in which it has one."""
+        span_us = self.control_us - self.joins_us - self._answer_us
+        offset_us = mix(node, round_ % self._hour_rounds, _BEACON) % span_us
+        return round_ * self.round_us + self.joins_us + offset_us
 
     def beacon_frequency(self, round_: int) -> int:
-        return mix(0, round_, _BEACON) % self._frequencies
+        """Return the frequency of all of a round's beacons, so that one scan hears them all."""
+        return round_ // 2 % self._frequencies if round_ % 2 else RENDEZVOUS
 
-    def control_end_us(self, round_: int) -> int:
-        """Return when the beacon phase ends."""
-        return round_ * self.round_us + self._joins_us + self._beacons_us
+    def step_us(self, hops: int, round_: int) -> int:
+        """Return when the nodes at this depth begin to send their updates."""
+        return round_ * self.round_us + self.joins_us + hops % self.steps * self._step_us
+
+    def within_step_us(self, time_us: int) -> int:
+        """Return a time less the nearest whole number of steps."""
+        return (time_us + self._step_us // 2) % self._step_us - self._step_us // 2
+
+    def update_us(self, node: int, hops: int, round_: int, copy: int = 0) -> int:
+        """Return when a node sends an update, if it has one: in the first half of its step."""
+        span_us = max(1, self._step_us // 2 - UPDATE_COPIES * self.reply_us - LEAD_US)
+        offset_us = LEAD_US + mix(node, round_, _UPDATE) % span_us + copy * self.reply_us
+        return self.step_us(hops, round_) + offset_us
+
+    def choosing_us(self, hops: int, round_: int) -> int:
+        """Return when a sensor chooses among the invitations of this step."""
+        return self.step_us(hops, round_) + self._step_us // 2
+
+    def invited_us(self, node: int, hops: int, round_: int) -> int:
+        """Return the first of the cells for join requests that follow a node's invitation."""
+        span_us = max(1, self._step_us // 2 - INVITED_CELLS * self.cell_us - 2 * self._answer_us)
+        return self.choosing_us(hops, round_) + self.reply_us + mix(node, round_, _JOIN) % span_us
+
+    def control_frequency(self, node: int, round_: int, copy: int = 0) -> int:
+        """Return the frequency of a node's update, and of the join requests that it answers."""
+        return (mix(node, round_, _UPDATE) // 256 + 3 * copy) % self._frequencies

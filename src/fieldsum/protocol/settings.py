@@ -4,7 +4,7 @@ from fieldsum.protocol.payload.grid import Grid
 
 
 class Charges:
-    """What the hardware spends, so that a sensor can weigh routes and meter its battery."""
+    """What the hardware spends, so that a sensor can meter its battery."""
 
     def __init__(
         self,
@@ -34,7 +34,7 @@ class Settings:
         network_key: bytes,
         seed: int,
         round_us: int,
-        slot_gap: int,
+        rounds_per_reading: int,
         frequencies: int,
         max_frame_bytes: int,
         frame_us: int,
@@ -46,8 +46,8 @@ class Settings:
         self.network_key = network_key
         self.seed = seed
         self.round_us = round_us
-        self.slot_gap = slot_gap
-        """How many slots before its parent a sensor prefers to send. Deep sites need it small."""
+        """Of the radio, which may keep several for each of the site's."""
+        self.rounds_per_reading = rounds_per_reading
         self.frequencies = frequencies
         self.max_frame_bytes = max_frame_bytes
         self.frame_us = frame_us
@@ -62,27 +62,30 @@ class Settings:
 
 
 class Place:
-    """A node's place in the tree: as first planned from a survey, or as last saved to flash.
+    """A sensor's place in the first tree, as planned from a survey.
 
-    It is only a hint. A node with a wrong one, or none, finds its place by radio.
+    It is only a hint. A sensor with a wrong one, or none, finds its place by radio.
     """
 
     def __init__(
         self,
         parent: int,
+        parent_slot: int,
         slot: int,
-        children: list[tuple[int, int]],
-        neighbours: list[tuple[int, int, int]],
+        hops: int,
+        base: int,
+        children: list[tuple[int, int, list[int]]],
+        neighbours: list[tuple[int, int]],
     ) -> None:
         self.parent = parent
-        """-1 for none. Otherwise it is among `neighbours`."""
+        self.parent_slot = parent_slot
         self.slot = slot
+        self.hops = hops
+        self.base = base
         self.children = children
-        """Each child's id and slot."""
+        """Each child's id and slot, and the sensors at or below it."""
         self.neighbours = neighbours
-        """Each neighbour's id, slot, and packet reception ratio in per cent."""
-        self.members: list[list[int]] = []
-        """For each child, the sensors at or below it. Only a first plan gives these."""
+        """Each neighbour's id and packet reception ratio in per cent. The parent is the first."""
 
 
 class Provisioning:

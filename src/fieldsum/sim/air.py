@@ -8,6 +8,7 @@ sender, or was unlucky. A base needs no window and no lock: it has a receiver on
 
 from collections.abc import Callable
 from itertools import chain
+from statistics import NormalDist
 from typing import Final
 
 from fieldsum.protocol.hardware import COMPUTE_US
@@ -19,6 +20,10 @@ from fieldsum.site import Site
 
 JITTER_US: Final = 50
 """A receiver's timestamp for the start of a frame is off by up to this much."""
+_NOISE_BITS: Final = 10
+_SNR_NOISE_DB: Final = [
+    NormalDist(0, 2).inv_cdf((each + 0.5) / 2**_NOISE_BITS) for each in range(2**_NOISE_BITS)
+]
 
 Drop = Callable[[Transmission, int], bool]
 """Told of each frame that a node is about to hear. True makes it lost there."""
@@ -74,6 +79,12 @@ class Medium:
         """When `radio` believes, by its own clock, that a frame which survived had started."""
         jitter_us = (radio.luck >> 14 & 0xFFFFF) % (2 * JITTER_US + 1) - JITTER_US
         return radio.crystal.local_us(sent.start_s) + jitter_us
+
+    def snr_db(self, sent: Transmission, radio: Radio) -> int:
+        """Return the SNR that `radio` reports for a frame that survived, in whole dB."""
+        radio.luck = (radio.luck * MULTIPLIER + INCREMENT) & MASK
+        noise_db = _SNR_NOISE_DB[radio.luck >> 64 - _NOISE_BITS]
+        return round(self.links.mean_snr_db(sent.radio, radio, sent.frequency) + noise_db)
 
     def next_send_s(self, radio: Radio, now_s: float, quiet_until_s: float) -> float:
         """The soonest that this node could send, if no frame starts before `quiet_until_s`."""

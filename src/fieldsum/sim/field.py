@@ -237,7 +237,8 @@ class Field:
             if self.air.survives(sent, radio):
                 assert radio.node is not None and sent.frame is not None
                 self._meter.note_reception(sent.start_s, sent.sender, radio.number)
-                step = radio.node.hear(now_us, self.air.timestamp_us(sent, radio), sent.frame)
+                started_us = self.air.timestamp_us(sent, radio)
+                step = radio.node.hear(now_us, started_us, sent.frame, self.air.snr_db(sent, radio))
                 if step is not None:
                     self._take(radio, step, now_us, True)
 

@@ -20,6 +20,12 @@ from fieldsum.site import Site
 SHUFFLES: Final = 4093
 """Each pair of nodes takes one of so many orders of the frequencies. A prime, for `chance`."""
 _GONE: Final = -1
+_DEAD_DB: Final = -7.5
+_GREY_ZONE_DB: Final = 4.5
+_SOUND_PRR: Final = 0.7
+_DB_PER_DECADE: Final = 40
+_SHORTEST_M: Final = 50.0
+"""With the four before, the model of SNR: see docs/simulator.md."""
 
 
 class Links:
@@ -33,6 +39,7 @@ class Links:
         prrs, level = np.unique(
             np.r_[world.links.prr[first], changes.prr[later]], return_inverse=True
         )
+        self._edge_m = _edge_m(site, world)
         self._tabulate(prrs, site.radio.frequencies, world)
 
         src, dst = world.links.src[first], world.links.dst[first]
@@ -87,6 +94,18 @@ class Links:
         shuffle = (low * 1237 + high * high) % SHUFFLES
         return self._chances[level * columns + self._ranks[shuffle * columns + frequency]]
 
+    def mean_snr_db(self, sender: Radio, receiver: Radio, frequency: int) -> float:
+        """Return a link's SNR without its noise. A sound link has a margin if it is short."""
+        snr_db = _DEAD_DB + _GREY_ZONE_DB * self._clear * self.chance(
+            sender, receiver.number, frequency
+        )
+        if self._is_sound[sender.levels[receiver.number]]:
+            length_m = math.hypot(sender.x_m - receiver.x_m, sender.y_m - receiver.y_m)
+            snr_db += max(
+                0.0, _DB_PER_DECADE * math.log10(self._edge_m / max(_SHORTEST_M, length_m))
+            )
+        return snr_db
+
     def _tabulate(self, prrs: NDArray[np.float64], frequencies: int, world: World) -> None:
         """One row for each distinct prr, with a column for each frequency from worst to best."""
         table, kappa = prrs[:, None], world.frequency_kappa
@@ -97,6 +116,8 @@ class Links:
             table = np.where((table > 0) & (table < 1), spread, table)
             draws = np.random.default_rng([world.seed, 1]).random((SHUFFLES, frequencies))
             self._ranks = np.argsort(draws).ravel().tolist()
+        self._is_sound: list[bool] = (prrs >= _SOUND_PRR).tolist()
+        self._clear: float = 1 - world.fade_share
         self._columns: int = table.shape[1]
         self._chances: list[float] = (table / (1 - world.fade_share)).ravel().tolist()
 
@@ -107,6 +128,13 @@ def _by_sender(
     """The indices of the wanted rows, sorted stably."""
     rows = np.flatnonzero(wanted)
     return rows[np.lexsort((then_by[rows], src[rows]))]
+
+
+def _edge_m(site: Site, world: World) -> float:
+    """Return the length that nine in ten of the world's sound links are under."""
+    src, dst = (ends[world.links.prr >= _SOUND_PRR] for ends in (world.links.src, world.links.dst))
+    lengths_m = np.hypot(site.x_m[src] - site.x_m[dst], site.y_m[src] - site.y_m[dst])
+    return float(np.percentile(lengths_m.clip(_SHORTEST_M), 90)) if len(src) else _SHORTEST_M
 
 
 def _reach_m(site: Site, src: NDArray[np.int64], dst: NDArray[np.int64]) -> NDArray[np.float64]:

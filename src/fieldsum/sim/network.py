@@ -31,13 +31,20 @@ class Network:
     """A base's journal is on its disk, and so outlives its outages."""
 
     def __init__(
-        self, site: Site, world: World, plan: Plan, nodes: NDArray[np.int64] | None = None
+        self,
+        site: Site,
+        world: World,
+        plan: Plan,
+        nodes: NDArray[np.int64] | None = None,
+        first_round: int = 0,
     ) -> None:
         self._site, self._plan = site, plan
         self._journals: dict[int, list[Delivery]] = {base: [] for base in site.bases}
         self._logs: list[RoundLog] = []
         sensors = partial(make_sensor, site, plan, SECRET)
-        self.field = Field(site, world, sensors, self._make_base, self._logs.append, nodes)
+        self.field = Field(
+            site, world, sensors, self._make_base, self._logs.append, nodes, first_round
+        )
 
     def advance(self, until_s: float, cut_off: Collection[int]) -> Output:
         self.run_until(until_s)

@@ -9,22 +9,27 @@ from collections.abc import Callable, Iterable
 
 from fieldsum.node import control
 from fieldsum.node import mac as radio
-from fieldsum.node.budget import OPTIONAL, SCHEDULED, USEFUL, AirtimeBudget
-from fieldsum.node.children import Child, Children
+from fieldsum.node.budget import SCHEDULED
+from fieldsum.node.children import Children
 from fieldsum.node.mac import Mac
+from fieldsum.node.neighbours import Neighbours
+from fieldsum.node.search import answer_solicitation
 from fieldsum.planner.provisioning import BaseSetup
 from fieldsum.protocol import frames
 from fieldsum.protocol.backhaul import Delivery, Health, Readings, split_by_area
 from fieldsum.protocol.bitstream import BitReader, MalformedFrameError
-from fieldsum.protocol.frames import Header
+from fieldsum.protocol.frames import Route, Status
 from fieldsum.protocol.hardware import Step
 from fieldsum.protocol.health import HealthReport
-from fieldsum.protocol.schedule import LAST_SLOT, LEAD_US, hint
+from fieldsum.protocol.schedule import BASE_COPIES, LEAD_US, has_beacon
 from fieldsum.station.decoding import Decoder, Recovered
 from fieldsum.units import MC_PER_MAH
 
 _CLOCK_ERROR_US = 10_000
 """Listening costs a base nothing, so it allows its children this much more than they have shown."""
+_MAX_NEIGHBOURS = 512
+_SPARE_ROOTS = 4
+"""Places that are kept for sensors with no other parent."""
 _CLOSE_ROUND = -1
 """A timer of the base's own, beside those in `node/mac.py`."""
 
@@ -34,9 +39,10 @@ class Station:
         """`deliver` must have the delivery on disk when it returns."""
         settings = setup.settings
         self._setup, self._deliver = setup, deliver
-        self._mac = Mac(setup.base, settings, AirtimeBudget(settings.round_us), is_base=True)
+        self._mac = Mac(setup.base, settings, is_base=True)
         self._mac.clock.error_us = _CLOCK_ERROR_US
         self.children = Children(self._mac, self._solve)
+        self._neighbours = Neighbours(setup.base, _MAX_NEIGHBOURS)
         self._decoder = self._make_decoder()
         self._capacity = frames.max_roots(settings.max_frame_bytes)
         self._areas: defaultdict[int, set[int]] = defaultdict(set)
@@ -51,9 +57,9 @@ class Station:
 
     def start(self, now_us: int, clock_is_set: bool = True) -> Step:
         mac = self._mac
-        mac.now_us, mac.round = now_us, now_us // mac.schedule.round_us
-        self.children.restore(self._setup.place, self._capacity)
-        self._begin_round(mac.round)
+        mac.now_us = now_us
+        self.children.restore(self._setup.roots[: self._capacity])
+        self._begin_round(now_us // mac.schedule.round_us)
         return mac.step()
 
     def wake(self, now_us: int) -> Step:
@@ -64,27 +70,31 @@ class Station:
             if timer == radio.ROUND_START:
                 self._begin_round(max(peer, now_us // mac.schedule.round_us))
             elif timer == radio.SEND_BEACON:
-                self._invite()
+                control.send_beacon(mac, self._status(), self._neighbours, [])
             elif timer == radio.DATA_PHASE:
-                self.children.open_round(self._closes_us(), is_nacking=True)
+                self._neighbours.close_round([])
+                mac.clock.set(now_us, now_us)
+                self.children.open_round(self._closes_us())
             elif timer == radio.SEND_NACK:
                 self.children.send_nack(peer, attempt)
             elif timer == radio.SEND_DATA:
-                self._send_acknowledgement()
+                self._send_acknowledgements()
             else:
                 self._close_round()
         return mac.step()
 
-    def hear(self, now_us: int, started_us: int, frame: bytes) -> Step | None:
+    def hear(self, now_us: int, started_us: int, frame: bytes, snr_db: int) -> Step | None:
         mac, kind = self._mac, frames.kind_of(frame)
         mac.now_us = now_us
         try:
-            if kind in (frames.DATA, frames.ANNOUNCEMENT):
+            if kind == frames.DATA:
                 self._hear_data(started_us, frame)
+            elif kind == frames.BEACON:
+                self._hear_beacon(frame, snr_db)
             elif kind == frames.JOIN:
                 self._hear_join(started_us, frame)
             elif kind == frames.SOLICITATION:
-                control.answer_solicitation(mac, frame, self._status(), OPTIONAL)
+                answer_solicitation(mac, started_us, frame)
             else:
                 return None
         except MalformedFrameError:
@@ -104,9 +114,11 @@ class Station:
     def _begin_round(self, round_: int) -> None:
         mac, schedule = self._mac, self._mac.schedule
         mac.round = round_
+        for neighbour in self._neighbours.all.values():
+            neighbour.is_due = has_beacon(neighbour.node, round_)
         timers = (
-            (schedule.beacon_us(mac.node, 0, round_) - LEAD_US, radio.SEND_BEACON),
-            (max(mac.now_us, schedule.control_end_us(round_)), radio.DATA_PHASE),
+            (schedule.beacon_us(mac.node, round_) - LEAD_US, radio.SEND_BEACON),
+            (max(mac.now_us, round_ * schedule.round_us + schedule.control_us), radio.DATA_PHASE),
             (self._closes_us(), radio.SEND_DATA),
         )
         for at_us, timer in timers:
@@ -118,34 +130,41 @@ class Station:
         mac = self._mac
         return mac.schedule.data_us(mac.node, 0, mac.round) - LEAD_US
 
-    def _status(self) -> Header:
-        header = Header(0, 0, self._mac.node & 3, 0)
-        header.is_calibrated, header.next_slot = True, 0
-        return header
+    def _reading_round(self) -> int:
+        return self._mac.round // self._mac.settings.rounds_per_reading
 
-    def _invite(self) -> None:
-        mac = self._mac
-        frequency, at_us = mac.schedule.beacon_frequency(mac.round), mac.now_us + LEAD_US
-        control.send_beacon(mac, frames.INVITATION, self._status(), frequency, at_us, USEFUL)
+    def _status(self) -> Status:
+        node = self._mac.node
+        status = Status(Route(0, 0, 0, frames.base_hint(node), 0, self._mac.round), 0, node)
+        status.route.is_calibrated = True
+        status.has_room = len(self.children.all) < self._capacity - _SPARE_ROOTS
+        return status
+
+    def _hear_beacon(self, frame: bytes, snr_db: int) -> None:
+        beacon = control.read_beacon(self._mac, frame)
+        if beacon is not None and beacon.round == self._mac.round:
+            self.children.note_status(beacon.sender, beacon.status)
+            if neighbour := self._neighbours.discover(beacon.sender, 0, []):
+                neighbour.note_beacon(beacon.round, snr_db)
 
     def _hear_join(self, started_us: int, frame: bytes) -> None:
         request = control.read_join(self._mac, frame)
         if request is not None:
-            is_known = self._setup.channels_of(request.sender) is not None
-            verdict = self.children.admit(request, 0 if is_known else LAST_SLOT, self._capacity)
-            control.answer_join(self._mac, request, started_us, verdict, self._status())
+            status, is_known = self._status(), self._setup.channels_of(request.sender) is not None
+            is_spare = request.is_urgent and len(self.children.all) < self._capacity
+            verdict = self.children.admit(request, 0, is_known and (status.has_room or is_spare))
+            at_us = started_us + control.answer_delay_us(self._mac, 1)
+            control.send_answer(self._mac, at_us, status, [(request.sender, verdict)])
 
     def _hear_data(self, started_us: int, frame: bytes) -> None:
         mac = self._mac
         for window in mac.windows_at(started_us):
-            if window.purpose == radio.CHILD_DATA:
-                body = mac.signer.unseal(mac.round, window.peer, window.attempt, frame)
-                if body is not None:
-                    self.children.hear(window, started_us, body)
-                    return
+            if mac.signer.unseal(mac.round, window.peer, 0, frame) is not None:
+                self.children.hear(window, started_us, frame)
+                return
 
     def _solve(self, root: int, sensors: list[int], reader: BitReader, is_last: bool) -> bool:
-        result = self._decoder.decode(self._mac.round, root, sensors, reader, is_last)
+        result = self._decoder.decode(self._reading_round(), root, sensors, reader, is_last)
         self._pass_on(result.readings)
         return result.wants_more
 
@@ -155,26 +174,32 @@ class Station:
             by_round[each.round].append(_readings(each))
         for round_, readings in by_round.items():
             for delivery in split_by_area(self._setup.area_of, self._mac.node, round_, readings):
-                self._areas[self._mac.round].add(delivery.area)
+                self._areas[self._reading_round()].add(delivery.area)
                 self._deliver(delivery)
 
-    def _send_acknowledgement(self) -> None:
+    def _send_acknowledgements(self) -> None:
         """Acknowledge the children, whose readings are already in the journal.
 
         A gateway leaves only about 60 ms for this. Closing the round solves sums and writes to
-        disk, and so waits until the frame is on the air.
+        disk, and so waits until the frames are on the air.
         """
-        mac, at_us = self._mac, self._closes_us() + LEAD_US
-        heard = [child for child in self.children.close_round() if child.is_heard]
-        header = self._status()
-        header.is_from_base, header.next_slot, header.acks = True, -1, self._acknowledge(heard)
-        body = frames.encode_fragment(0, 1, header.encode())
-        mac.send(mac.schedule.data_frequency(mac.node, mac.round, 0), 0, body, at_us, SCHEDULED)
-        mac.set_timer(at_us, _CLOSE_ROUND)
+        mac, schedule, at_us = self._mac, self._mac.schedule, self._closes_us() + LEAD_US
+        self.children.close_round()
+        is_reading = mac.round % mac.settings.rounds_per_reading == 0
+        acks = [
+            (child.node, child.outcome, self._decoder.feedback(child.node) if is_reading else 0)
+            for child in self.children.all
+        ]
+        body = frames.encode_base_acks(mac.round, acks)
+        for copy in range(BASE_COPIES):
+            frequency = schedule.data_frequency(mac.node, mac.round, copy)
+            mac.send(frequency, 0, body, at_us + copy * schedule.copy_us, SCHEDULED)
+        if is_reading:
+            mac.set_timer(at_us + (BASE_COPIES - 1) * schedule.copy_us, _CLOSE_ROUND)
 
     def _close_round(self) -> None:
         """Try older sums again, and tell the engine that no more will come in time."""
-        base, round_ = self._mac.node, self._mac.round
+        base, round_ = self._mac.node, self._reading_round()
         self._pass_on(self._decoder.close_round(round_))
         health = [_health(report) for report in self.children.reports]
         self.children.reports.clear()
@@ -183,25 +208,6 @@ class Station:
         for area in sorted({base, *self._areas[round_], *self._areas[round_ - 1]}):
             self._deliver(Delivery(area, base, round_, closes_round=True))
         self._areas = defaultdict(set, {round_: self._areas[round_]})
-
-    def _acknowledge(self, heard: list[Child]) -> bytes:
-        """Return a salt under which no two children share a hint, and an entry for each."""
-        round_, nodes = self._mac.round, {child.node for child in (*heard, *self.children.all)}
-        salts = (
-            s for s in range(256) if len({hint(n, round_, s) & 511 for n in nodes}) == len(nodes)
-        )
-        salt = next(salts, 0)
-        entries = (
-            frames.base_ack(
-                child.node,
-                round_,
-                salt,
-                self._decoder.feedback(child.node),
-                child.lossy_until_round > round_,
-            )
-            for child in heard
-        )
-        return bytes([salt]) + b"".join(entries)
 
 
 def _readings(recovered: Recovered) -> Readings:

@@ -46,13 +46,13 @@ class RemoteBase:
             self._socket.send(self._next_call(Kind.START, now_us))
         return self._idle(now_us)
 
-    def hear(self, now_us: int, started_us: int, frame: bytes) -> Step | None:
-        return self._call(Kind.HEAR, now_us, started_us, frame) if self._is_up else None
+    def hear(self, now_us: int, started_us: int, frame: bytes, snr_db: int) -> Step | None:
+        return self._call(Kind.HEAR, now_us, started_us, frame, snr_db) if self._is_up else None
 
     def _call(
-        self, kind: Kind, now_us: int, started_us: int = 0, frame: bytes = b""
+        self, kind: Kind, now_us: int, started_us: int = 0, frame: bytes = b"", snr_db: int = 0
     ) -> Step | None:
-        reply = self._exchange(self._next_call(kind, now_us, started_us, frame))
+        reply = self._exchange(self._next_call(kind, now_us, started_us, frame, snr_db))
         if self._is_up != (reply is not None):
             self._is_up = reply is not None
             log.warning("base is back" if self._is_up else "base is silent", base=self._base)
@@ -60,9 +60,13 @@ class RemoteBase:
             return self._idle(now_us)
         return self.start(now_us, True) if reply.outcome == Outcome.NOT_STARTED else reply.step
 
-    def _next_call(self, kind: Kind, now_us: int, started_us: int = 0, frame: bytes = b"") -> bytes:
+    def _next_call(
+        self, kind: Kind, now_us: int, started_us: int = 0, frame: bytes = b"", snr_db: int = 0
+    ) -> bytes:
         self._number += 1
-        return Call(self._number, kind, now_us, started_us, frame, self._nonce).encode(self._key)
+        return Call(self._number, kind, now_us, started_us, frame, self._nonce, snr_db).encode(
+            self._key
+        )
 
     def _exchange(self, call: bytes) -> Reply | None:
         with suppress(OSError):

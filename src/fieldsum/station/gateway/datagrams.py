@@ -20,6 +20,7 @@ from fieldsum.errors import FieldsumError
 VERSION = 2
 PREAMBLE_SYMBOLS = 8
 _HEAD = struct.Struct(">BHB")
+_MOST_DB = 50
 _EUI_BYTES = 8
 _UNIX_EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 
@@ -45,6 +46,7 @@ class Uplink:
     """The same moment, if the gateway has a GPS fix."""
     frame: bytes | None
     """None if it failed its CRC, or was not sent with this site's modulation."""
+    snr_db: int = 0
 
 
 @dataclass(frozen=True, slots=True)
@@ -133,4 +135,5 @@ def _uplink(rxpk: dict[str, Any], gateway: Gateway) -> Uplink:
         with suppress(KeyError, ValueError, TypeError):
             since = datetime.fromisoformat(rxpk["time"]) - _UNIX_EPOCH
             gps_unix_us = since // timedelta(microseconds=1)
-    return Uplink(int(rxpk["tmst"]), gps_unix_us, frame)
+    snr_db = round(max(-_MOST_DB, min(_MOST_DB, float(rxpk.get("lsnr", 0)))))
+    return Uplink(int(rxpk["tmst"]), gps_unix_us, frame, snr_db)

@@ -124,9 +124,9 @@ class Driver:
             ended_us = self._counter.observe(uplink.tmst, now_us)
         if uplink.frame and self._node:
             started_us = ended_us - airtime_us(self._gateway, len(uplink.frame))
-            self._call(ended_us, (started_us, uplink.frame))
+            self._call(ended_us, (started_us, uplink.frame, uplink.snr_db))
 
-    def _call(self, at_us: int, heard: tuple[int, bytes] | None = None) -> None:
+    def _call(self, at_us: int, heard: tuple[int, bytes, int] | None = None) -> None:
         """Start the node, wake it or give it a frame. Its time never goes back."""
         self._node_us = at_us = max(self._node_us, at_us)
         step: Step | None

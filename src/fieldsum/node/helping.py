@@ -1,0 +1,103 @@
+"""A helper's side of a link: overhear a neighbour's message, and repeat it if its parent asks.
+
+The neighbour, its **ward**, names its helpers in each beacon.
+"""
+
+from typing import Final
+
+from fieldsum.node import link
+from fieldsum.node.budget import IMPORTANT, USEFUL
+from fieldsum.node.link import Inbound
+from fieldsum.node.mac import NACK_FOR_WARD, WARD_DATA, Mac, Window
+from fieldsum.protocol import frames
+from fieldsum.protocol.bitstream import BitReader
+from fieldsum.protocol.frames import Beacon
+from fieldsum.protocol.hardware import NEVER_US
+from fieldsum.protocol.schedule import hint
+
+MAX_WARDS: Final = 7
+_LEASE_ROUNDS: Final = 6
+_PARENT_GUARD_US: Final = 3_000
+"""How far a ward's parent's clock may be from the ward's."""
+_HEAVY_WEIGHT: Final = 64
+"""A ward that carries this much is helped even from the last of the budget."""
+
+
+def helper_hint(helper: int, ward: int) -> int:
+    return hint(helper, ward, frames.HELPER_BITS)
+
+
+class Ward(Inbound):
+    def __init__(self, node: int, error_us: int) -> None:
+        super().__init__(node, 0, error_us)
+        self.seat = 0
+        self.seats = 0
+        self.weight = 0
+
+
+class Helping:
+    def __init__(self, mac: Mac) -> None:
+        self.wards: dict[int, Ward] = {}
+        self._mac = mac
+
+    def note_beacon(self, beacon: Beacon, error_us: int) -> None:
+        """Take up, or give up, the duty that a beacon gives this sensor."""
+        node, wards, status = beacon.sender, self.wards, beacon.status
+        name = helper_hint(self._mac.node, node)
+        if name not in beacon.helpers or status.parent == self._mac.node:
+            wards.pop(node, None)
+            return
+        if node not in wards:
+            wards[node] = Ward(node, error_us)
+        ward = wards[node]
+        ward.seat, ward.seats = 1 + beacon.helpers.index(name), 1 + len(beacon.helpers)
+        ward.slot, ward.weight, ward.misses = status.slot, status.weight, 0
+        if len(wards) > MAX_WARDS:
+            del wards[min([(each.weight, each.node) for each in wards.values()])[1]]
+
+    def open_round(self) -> None:
+        """Listen for each ward's message, unless a child's is due at the same time."""
+        mac, schedule = self._mac, self._mac.schedule
+        for ward in list(self.wards.values()):
+            at_us = mac.clock.local_us(schedule.data_us(ward.node, ward.slot, mac.round))
+            ward.misses, ward.fragments = ward.misses + 1, {}
+            if ward.misses > _LEASE_ROUNDS:
+                del self.wards[ward.node]
+            elif not mac.would_deafen(at_us, at_us + schedule.spacing_us * ward.count // 2, -1):
+                ward.listen(mac, WARD_DATA)
+
+    def hear(self, window: Window, started_us: int, frame: bytes) -> None:
+        """Keep a fragment, and with the first of them begin to listen for NACKs."""
+        mac, ward = self._mac, self.wards.get(window.peer)
+        if ward is None:
+            return
+        is_first, ward.misses = not ward.fragments, 0
+        ward.take(mac, window, started_us, frame)
+        if frames.decode_fragment(frame)[0] == 0:
+            ward.slot = frames.read_header(BitReader(frame[1:]), mac.round).next_slot or ward.slot
+        if is_first:
+            guard_us = _PARENT_GUARD_US + mac.clock.error_us
+            link.await_nacks(
+                mac,
+                NACK_FOR_WARD,
+                ward.node,
+                ward.seat,
+                ward.seats,
+                ward.due_us,
+                guard_us,
+                NEVER_US,
+            )
+
+    def answer(self, window: Window, started_us: int, flags: int, held: int) -> None:
+        """Repeat the fragments that it is this helper's turn to."""
+        mac, ward, schedule = self._mac, self.wards.get(window.peer), self._mac.schedule
+        if ward is None or flags:
+            mac.close_windows(NACK_FOR_WARD, window.peer)
+            return
+        missing = [index for index in range(ward.count) if not held >> index & 1]
+        reserve = IMPORTANT if ward.weight >= _HEAVY_WEIGHT else USEFUL
+        for position, index in link.turns(ward.seat, ward.seats, window.attempt, missing):
+            at_us = started_us + schedule.reply_us + position * schedule.spacing_us
+            frame = ward.fragments.get(index)
+            if frame and not mac.would_deafen(at_us, at_us + mac.settings.air_us(len(frame)), -1):
+                mac.send_sealed(window.listen.frequency, frame, at_us, reserve)

@@ -1,0 +1,137 @@
+"""What the parent, the child and the helpers of one link share: fragments, guards and turns.
+
+A child sends its message once. Its parent and its **helpers** listen. If the parent misses any of
+it, it sends a NACK, and those who hold the message answer in turn. A helper's path to the parent
+fades independently of the child's, so the repair works through a fade that outlasts the round.
+Only the parent that the message names adds it, however many repeat it.
+"""
+
+from typing import Final
+
+from fieldsum.node.mac import REPLY_GUARD_US, Mac, Window
+from fieldsum.protocol import frames
+from fieldsum.protocol.keys import TAG_BYTES
+from fieldsum.protocol.schedule import NACKS, POSITIONS
+
+COPY: Final = -1
+"""The attempt that is sent unasked, by a sensor that has had little else to send."""
+CHILD_SEAT: Final = 0
+"""A child's helpers have the seats after it."""
+_LEAST_GUARD_US: Final = 1_500
+_WIDEST_GUARD_US: Final = 100_000
+_MISS_GUARD_US: Final = 3_000
+_PLAIN_NACKS: Final = 2
+"""The first NACKs for one fragment are answered twice, and later ones in every position."""
+
+
+class Peer:
+    """Another node to which this one listens: when it sends, and how punctually."""
+
+    def __init__(self, node: int, slot: int, error_us: int) -> None:
+        self.node = node
+        self.slot = slot
+        self.error_us = error_us
+        """The largest recent error in the time of its frames."""
+        self.misses = 0
+        """Frames in a row that were due and did not come."""
+
+    def note_lateness(self, late_us: int) -> None:
+        self.error_us = max(self.error_us * 3 // 4, abs(late_us))
+
+    def guard_us(self, mac: Mac) -> int:
+        """Return how early or late its next frame may be."""
+        guard_us = _LEAST_GUARD_US + self.error_us * 3 // 2 + _MISS_GUARD_US * self.misses
+        return min(guard_us, _WIDEST_GUARD_US) + 2 * mac.clock.uncertainty_us(mac.now_us)
+
+
+class Inbound(Peer):
+    """A sender whose whole message this node collects, as its parent or as a helper."""
+
+    def __init__(self, node: int, slot: int, error_us: int) -> None:
+        super().__init__(node, slot, error_us)
+        self.due_us = 0
+        """When this round's message is to start."""
+        self.count = 1
+        """The fragments in its latest message."""
+        self.fragments: dict[int, bytes] = {}
+        """This round's frames, by index."""
+        self._may_grow = True
+
+    def listen(self, mac: Mac, purpose: int) -> None:
+        """Open this round's windows. A long message may have grown, and its first frame be lost."""
+        schedule, guard_us = mac.schedule, self.guard_us(mac)
+        self.fragments = {}
+        self.due_us = mac.clock.local_us(schedule.data_us(self.node, self.slot, mac.round))
+        count = min(schedule.fragments, self.count + (1 if self._may_grow else 0))
+        count = count if 4 * guard_us < schedule.spacing_us else 1
+        frequency = schedule.data_frequency(self.node, mac.round, 0)
+        mac.expect(
+            purpose, self.node, 0, frequency, self.due_us, guard_us, count, schedule.spacing_us
+        )
+
+    def take(self, mac: Mac, window: Window, started_us: int, frame: bytes) -> bytes | None:
+        """Keep a frame whose tag was right. Return the message, if this completes it."""
+        index, count = frames.decode_fragment(frame)
+        spacing_us = mac.schedule.spacing_us
+        if count != self.count:
+            self.count, self.fragments = count, {}
+        if window.attempt == 0 and not self.fragments:
+            late_us = started_us - index * spacing_us - self.due_us
+            self.note_lateness(late_us)
+            self.due_us += late_us
+            mac.close_windows(window.purpose, self.node)
+            frequency, next_us = window.listen.frequency, started_us + spacing_us
+            left = count - 1 - index
+            mac.expect(
+                window.purpose, self.node, 0, frequency, next_us, REPLY_GUARD_US, left, spacing_us
+            )
+        self.fragments[index] = frame
+        if len(self.fragments) < count:
+            return None
+        message = b"".join([self.fragments[each][1:-TAG_BYTES] for each in range(count)])
+        self._may_grow = 4 * len(message) > 3 * mac.settings.max_frame_bytes
+        mac.close_windows(window.purpose, self.node)
+        return message
+
+
+def nack_context(attempt: int) -> int:
+    """Return what a NACK is signed with. It is signed as from the child, which all three know."""
+    return frames.NACK + attempt
+
+
+def positions(attempt: int, missing: int) -> int:
+    """Return how many frames answer a NACK for so many fragments."""
+    return POSITIONS - 1 if attempt <= _PLAIN_NACKS and missing == 1 else POSITIONS
+
+
+def turns(seat: int, seats: int, attempt: int, missing: list[int]) -> list[tuple[int, int]]:
+    """Return the position and the fragment of each answer that a seat gives to a NACK."""
+    first = sum([positions(earlier, 1) for earlier in range(1, attempt)])
+    answers: list[tuple[int, int]] = []
+    for position in range(positions(attempt, len(missing)) if missing else 0):
+        fragment = missing[position % len(missing)]
+        is_new = fragment not in [answer[1] for answer in answers]
+        if (first + position) % seats == seat and is_new:
+            answers.append((position, fragment))
+    return answers
+
+
+def await_nacks(
+    mac: Mac,
+    purpose: int,
+    child: int,
+    seat: int,
+    seats: int,
+    sent_us: int,
+    guard_us: int,
+    last_us: int,
+) -> None:
+    """Open a window for each NACK that this seat may have to answer, and that ends by `last_us`."""
+    schedule = mac.schedule
+    for attempt in range(1, NACKS + 1):
+        at_us = sent_us + schedule.nack_us(child, mac.round, attempt)
+        if at_us + schedule.exchange_us > last_us:
+            break
+        if seat == CHILD_SEAT or turns(seat, seats, attempt, [0]):
+            frequency = schedule.data_frequency(child, mac.round, attempt)
+            mac.expect(purpose, child, attempt, frequency, at_us, guard_us)
