@@ -12,6 +12,8 @@ copy from, and its rivals had only published descriptions.
 than the noise. But a central manager does nearly as well, several carriers do far better in long
 fades, D repeats itself more often than it needs to, and no design meets all three targets.
 
+The models were deleted with that design. They run at commit `66d9e9d`:
+
     python -m benchmarks.designs STORM STORM+long-fades STORM+restarts [--variants] [--jobs 4]
 
 ## The difficulty

@@ -1,4 +1,4 @@
-"""A few seeds of the swarm, and proof that its checks can fail. See journal/the-swarm.md."""
+"""Forty seeds of the swarm, and proof that its checks can fail. See journal/the-swarm.md."""
 
 from dataclasses import replace
 
@@ -10,14 +10,8 @@ from benchmarks.swarm.checks import BrokenPromiseError
 from benchmarks.swarm.trial import replay_command, run_seed
 from tests.node.plot import Plot, chain
 
-STARVED = pytest.mark.xfail(
-    strict=True,
-    raises=checks.NoConvergenceError,
-    reason="45 sensors with 32-byte frames and half-hour rounds have too few messages to converge",
-)
 
-
-@pytest.mark.parametrize("seed", [0, 1, 2, 3, pytest.param(4, marks=STARVED), 5, 6, 7])
+@pytest.mark.parametrize("seed", range(40))
 def test_the_promises_hold_and_the_network_converges(seed):
     try:
         run_seed(seed)

@@ -14,11 +14,11 @@ from pathlib import Path
 
 from benchmarks.firmware.playing import HEAP_KB, MICROPYTHON, Player
 from benchmarks.firmware.recording import Recorder, funnel_world, record, stormy_world
-from fieldsum.node.children import LIGHT_LOAD
 from fieldsum.protocol import frames
 from fieldsum.protocol.membership import MAX_MEMBERS
 
-_LOADS = (1, LIGHT_LOAD, 64, 256, MAX_MEMBERS)
+_LIGHT_LOAD = 16
+_LOADS = (1, _LIGHT_LOAD, 64, 256, MAX_MEMBERS)
 
 
 def check(player: Player, name: str, recorders: list[Recorder], jobs: int, heap_kb: int) -> int:
@@ -57,7 +57,7 @@ def main() -> None:
         print(f"{player.bytecode_kb} kB of bytecode, which takes {player.code_kb} kB once loaded")
         failures = check(player, "storm", record(*stormy_world(240, 72)), args.jobs, HEAP_KB)
         # The heaviest do not fit 128 kB with the 64-bit words of a desktop. See docs/hardware.md.
-        relays = [each for each in record(*funnel_world(500, 36)) if each.members > LIGHT_LOAD]
+        relays = [each for each in record(*funnel_world(500, 36)) if each.members > _LIGHT_LOAD]
         failures += check(player, "funnel", relays, args.jobs, 3 * HEAP_KB)
     sys.exit(failures > 0)
 

@@ -42,7 +42,7 @@ class Hardware:
             print("played", self._count, self._longest_us)
             sys.exit(0)
         self._woke_us = time.ticks_us()
-        return heard and (heard[0], bytes.fromhex(heard[1]))
+        return heard and (heard[0], bytes.fromhex(heard[1]), heard[2])
 
     def restart(self):
         sys.exit(1)

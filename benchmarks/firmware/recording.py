@@ -49,7 +49,7 @@ def record(site, queries, world) -> list["Recorder"]:
         return recorders[-1]
 
     def make_base(base):
-        return Station(base_setup(site, plan, SECRET, base), lambda delivery: None)
+        return Station(base_setup(site, plan, SECRET, base), lambda delivery: None, {})
 
     field = Field(site, world, make_sensor, make_base, lambda log: None)
     field.run_until(world.rounds * site.round_s)
@@ -75,9 +75,9 @@ class Recorder:
         self._end_wait(now_us, None)
         return self._note_step(self._sensor.wake(now_us))
 
-    def hear(self, now_us, started_us, frame):
-        self._end_wait(now_us, [started_us, frame.hex()])
-        return self._note_step(self._sensor.hear(now_us, started_us, frame))
+    def hear(self, now_us, started_us, frame, snr_db):
+        self._end_wait(now_us, [started_us, frame.hex(), snr_db])
+        return self._note_step(self._sensor.hear(now_us, started_us, frame, snr_db))
 
     def sample(self, channel):
         return self._note("sample", [channel], self._board.sample(channel))

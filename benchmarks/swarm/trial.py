@@ -25,6 +25,7 @@ class Trial:
         self.round = 0
         """The next to be run."""
         self.deliveries, self.logs = [], []
+        self.shelves = {base: {} for base in site.bases}
         self.heard = np.zeros((world.rounds, site.sensor_count), bool)
         self.engine = LocalEngine(site, self.plan, world.rounds)
         channel = site.channels[0].name
@@ -63,7 +64,8 @@ class Trial:
         }
 
     def _make_base(self, base):
-        return Station(base_setup(self.site, self.plan, SECRET, base), self._deliver)
+        setup = base_setup(self.site, self.plan, SECRET, base)
+        return Station(setup, self._deliver, self.shelves[base])
 
     def _deliver(self, delivery):
         self.deliveries.append(delivery)

@@ -68,7 +68,6 @@ def draw(seed):
         clock_ppm=float(rng.choice([10, 20, 20, 40])),
     )
     round_s = float(rng.choice([600, 600, 600, 300, 900, 1800, 3600, rng.integers(240, 2400)]))
-    round_s = 1800.0 if 1800 < round_s < 3600 else round_s  # A site cannot have those.
     site = make_site(xy, bases, surveyed, CHANNELS[: rng.integers(1, 4)], round_s, radio)
     for channel in site.channels[1:]:
         site.carries[channel.name][:] = rng.random(count) < rng.choice([0.3, 1])

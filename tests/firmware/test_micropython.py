@@ -25,7 +25,7 @@ def recorders():
 
 def test_every_call_to_the_hardware_is_the_same_on_micropython(player, recorders):
     kinds = {frames.kind_of(frame) for each in recorders for frame in each.frames}
-    assert kinds >= {frames.DATA, frames.NACK, frames.JOIN, frames.ACCEPT}
+    assert kinds >= {frames.DATA, frames.NACK, frames.JOIN, frames.ANSWER, frames.BEACON}
     assert any(["clock_is_set", [], False] in each.calls for each in recorders)
     for recorder in recorders:
         assert not (error := player.play(recorder).error), error

@@ -8,7 +8,6 @@ from fieldsum.protocol import frames
 from fieldsum.sim.workload import Fault, World
 
 MAX_ROUNDS = 1200
-MESSAGES = (frames.DATA, frames.ANNOUNCEMENT)
 
 
 class Plot(Trial):

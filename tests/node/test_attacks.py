@@ -11,7 +11,7 @@ from fieldsum.protocol import frames
 from fieldsum.protocol.keys import TAG_BYTES, Signer
 from fieldsum.protocol.schedule import RENDEZVOUS
 from fieldsum.sim.firmware import make_sensor
-from tests.node.plot import MESSAGES, Plot, chain, ladder
+from tests.node.plot import Plot, chain, ladder
 
 
 def test_a_stranger_cannot_join_even_with_a_real_sensors_id_and_place():
@@ -30,7 +30,7 @@ def swap(plot, sender, receiver, frame):
     waiting = [frame]
 
     def is_lost(sent, to):
-        is_message = frames.kind_of(sent.frame) in MESSAGES
+        is_message = frames.kind_of(sent.frame) == frames.DATA
         if waiting and is_message and (sent.sender, to) == (sender, receiver):
             sent.frame = waiting.pop()
         return False
@@ -49,7 +49,7 @@ def test_a_message_from_an_earlier_round_is_refused_and_the_real_one_gets_throug
 def test_an_old_beacon_does_not_set_a_clock_back():
     plot = Plot(chain(2))
     plot.run(5)
-    swap(plot, 2, 1, plot.frames([frames.INVITATION], 2, 1)[0].frame)
+    swap(plot, 2, 1, plot.frames([frames.BEACON], 2, 1)[0].frame)
     assert plot.run(3).all()
     assert plot.clock_error_s(1) < 0.05
 
@@ -58,7 +58,7 @@ def test_a_beacon_that_is_replayed_later_in_its_own_round_does_not_set_a_clock_b
     plot = Plot(chain(2))
     plot.run(5)
     plot.field.run_until(5.2 * plot.site.round_s)
-    swap(plot, 2, 1, plot.frames([frames.INVITATION], 2, 1, since_round=5)[0].frame)
+    swap(plot, 2, 1, plot.frames([frames.BEACON], 2, 1, since_round=5)[0].frame)
     assert plot.run(3).all()
     assert plot.clock_error_s(1) < 0.05
 
@@ -67,7 +67,7 @@ def test_a_sensor_that_is_given_an_old_time_as_it_starts_still_finds_the_true_on
     plot = Plot(chain(2))
     plot.run(12)
     plot.fault("restart", 1, rounds=0.001)
-    old = plot.frames([frames.INVITATION], 2, 1)[0]
+    old = plot.frames([frames.BEACON], 2, 1)[0]
     for at_s in range(12 * 600 + 2, 12 * 600 + 15):
         plot.field.receive(at_s, at_s + 0.06, 2, RENDEZVOUS, old.frame)
     plot.field.run_until(12 * 600 + 16)

@@ -1,31 +1,17 @@
 from hypothesis import given
 from hypothesis import strategies as st
 
-from fieldsum.node.flash import Saved, decode_saved
-from fieldsum.protocol.settings import Place
-
-IDS, SLOTS = st.integers(0, 2**24 - 1), st.integers(0, 127)
-PLACES = st.builds(
-    Place,
-    st.just(-1) | IDS,
-    SLOTS,
-    st.lists(st.tuples(IDS, SLOTS)),
-    st.lists(st.tuples(IDS, SLOTS, st.integers(0, 100))),
-)
+from fieldsum.node.upkeep import decode_saved, encode_saved
 
 
-@given(PLACES, st.integers(-(10**6), 10**6), st.integers(0, 10**8))
-def test_what_is_saved_comes_back(place, bias_ppb, count):
-    saved = Saved(place)
-    saved.bias_ppb = bias_ppb
-    saved.used_mc, saved.age_rounds, saved.restarts = count, count // 2, count // 1000
-    loaded = decode_saved(saved.encode())
-    assert vars(loaded.place) == vars(place)
-    assert vars(loaded) | {"place": place} == vars(saved)
+@given(st.lists(st.integers(-(10**6), 10**8), max_size=4))
+def test_what_is_saved_comes_back(numbers):
+    assert decode_saved(encode_saved(numbers), len(numbers)) == numbers
 
 
 def test_a_torn_or_damaged_record_counts_as_blank():
-    record = Saved(Place(4, 9, [(5, 14)], [(4, 3, 80)])).encode()
+    record = encode_saved([-1200, 51_200, 2])
+    assert decode_saved(None, 3) == [0, 0, 0]
     for bit in range(8 * len(record)):
-        assert decode_saved(record[: bit // 8]) is None
-        assert decode_saved((int.from_bytes(record) ^ 1 << bit).to_bytes(len(record))) is None
+        flipped = (int.from_bytes(record) ^ 1 << bit).to_bytes(len(record))
+        assert decode_saved(record[: bit // 8], 3) == decode_saved(flipped, 3) == [0, 0, 0]

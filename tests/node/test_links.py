@@ -4,11 +4,11 @@ from dataclasses import replace
 
 from benchmarks.swarm.worlds import RADIO
 from fieldsum.protocol import frames
-from tests.node.plot import MESSAGES, Plot, chain, ladder
+from tests.node.plot import Plot, chain, ladder
 
 
 def is_message(sent):
-    return frames.kind_of(sent.frame) in MESSAGES
+    return frames.kind_of(sent.frame) == frames.DATA
 
 
 def test_on_perfect_links_all_are_heard_from_the_first_round():

@@ -34,17 +34,20 @@ def test_the_tree_takes_in_all_who_have_a_path_by_surveyed_links_and_has_no_loop
 def test_both_ends_of_every_link_are_installed_with_the_same_story(name):
     site, _, plan = planned(name)
     places = {node: provision(site, plan, b"secret", node).place for node in site.sensors.tolist()}
-    places |= {base: base_setup(site, plan, b"secret", base).place for base in site.bases}
-    for node, place in places.items():
-        if place is None:
-            continue
-        for (child, slot), members in zip(place.children, place.members, strict=True):
+    places = {node: place for node, place in places.items() if place is not None}
+    children = {node: place.children for node, place in places.items()}
+    children |= {base: base_setup(site, plan, b"secret", base).roots for base in site.bases}
+    assert sorted(child[0] for each in children.values() for child in each) == sorted(places)
+    for node, listed in children.items():
+        place = places.get(node)
+        own = (place.slot, place.hops, place.base) if place else (0, 0, node)
+        for child, slot, members in listed:
             below = places[child]
-            assert (below.parent, below.slot) == (node, slot)
-            assert (node, place.slot) in [neighbour[:2] for neighbour in below.neighbours]
-            assert members == sorted([child, *(each for m in below.members for each in m)])
-        assert len(place.neighbours) <= MAX_NEIGHBOURS
-        assert node in site.bases or len(place.children) <= MAX_CHILDREN
+            assert (below.parent, below.slot, below.neighbours[0][0]) == (node, slot, node)
+            assert (below.parent_slot, below.hops - 1, below.base) == own
+            assert members == sorted([child, *(m for each in below.children for m in each[2])])
+            assert len(below.neighbours) <= MAX_NEIGHBOURS
+        assert node in site.bases or len(listed) <= MAX_CHILDREN
 
 
 def test_a_plan_is_the_same_every_time_and_survives_the_store():

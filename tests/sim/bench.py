@@ -67,6 +67,7 @@ class Scripted:
     def __init__(self, sends=(), listen=(), forwards=False):
         self.sends, self.listen, self.forwards = list(sends)[::-1], tuple(listen), forwards
         self.heard: list[tuple[float, bytes]] = []
+        self.snrs_db: list[int] = []
         self.starts: list[tuple[float, bool]] = []
 
     def start(self, now_us, clock_is_set):
@@ -77,8 +78,9 @@ class Scripted:
         at_s, frequency, frame = self.sends.pop()
         return self._step(Send(frequency, frame, us(at_s)))
 
-    def hear(self, now_us, started_us, frame):
+    def hear(self, now_us, started_us, frame, snr_db):
         self.heard.append((started_us / 1e6, frame))
+        self.snrs_db.append(snr_db)
         return self._step(Send(0, frame, now_us + TURNAROUND_US)) if self.forwards else None
 
     def _step(self, send):

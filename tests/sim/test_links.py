@@ -1,6 +1,7 @@
-"""Links that change, and that differ by frequency."""
+"""Links that change, that differ by frequency, and their SNR."""
 
 import numpy as np
+import pytest
 from scipy.stats import beta
 
 from fieldsum.sim.link_changes import LinkChanges
@@ -50,3 +51,26 @@ def test_a_pair_has_one_best_frequency_both_ways_and_pairs_differ():
     assert all(best[one, other] == best[other, one] for one, other in pairs)
     for count in np.bincount(list(best.values()), minlength=8):
         assert_binomial(count // 2, len(pairs) // 2, 1 / 8)
+
+
+@pytest.mark.parametrize(
+    ("prr", "length_m", "margin_db"),
+    [(0.9, 400, 0), (0.9, 900, 0), (0.9, 100, 24.08), (0.7, 10, 36.12), (0.6, 100, 0)],
+)
+def test_snr_follows_the_prr_and_a_sound_link_adds_a_margin_if_it_is_short(
+    prr, length_m, margin_db
+):
+    """Twenty other sound links are 400 m long, and so that is the 90th percentile."""
+    base, x_m = Scripted(), np.array([length_m, *[400] * 20, 0.0])
+    nodes = [talk(2000, 3.0), *(Scripted() for _ in range(20)), base]
+    links = [(0, 21, prr), *((other, 21, 0.8) for other in range(1, 21))]
+    Bench(nodes, links, {"x_m": x_m, "y_m": 0 * x_m}, fade_share=0.05).run(11)
+    assert np.mean(base.snrs_db) == pytest.approx(-7.5 + 4.5 * prr + margin_db, abs=0.3)
+    assert np.std(base.snrs_db) == pytest.approx(2, abs=0.2)
+
+
+def test_snr_differs_by_frequency_as_the_prr_does():
+    bench = Bench([Scripted(), Scripted()], [(0, 1, 0.6)], frequency_kappa=4)
+    links, (sensor, base) = bench.field._links, bench.field.radios.values()
+    snrs_db = sorted(links.mean_snr_db(sensor, base, frequency) for frequency in range(8))
+    assert np.allclose(snrs_db, -7.5 + 4.5 * beta.ppf((np.arange(8) + 0.5) / 8, 2.4, 1.6))

@@ -26,8 +26,8 @@ class Chatterer:
     def start(self, now_us, clock_is_set):
         return self.wake(now_us)
 
-    def hear(self, now_us, started_us, frame):
-        self.diary.append((now_us / 1e6, started_us / 1e6, frame))
+    def hear(self, now_us, started_us, frame, snr_db):
+        self.diary.append((now_us / 1e6, started_us / 1e6, frame, snr_db))
         return self.wake(now_us, self.node < SENSORS) if self.chance.random() < 0.7 else None
 
     def wake(self, now_us, may_reply=False):
@@ -138,7 +138,7 @@ def test_a_host_that_stops_is_dead_ground_until_it_rejoins(restarts):
         [
             at_s
             for n in true_clocks
-            for _, at_s, frame in ground.diaries[n]
+            for _, at_s, frame, _ in ground.diaries[n]
             if ground.owner[frame[0]]
         ]
     )

@@ -61,8 +61,9 @@ def link(monkeypatch):
 def test_a_lost_reply_does_not_make_the_base_hear_a_frame_twice(link):
     computer, base = link
     computer.replies_to_lose = 1
-    assert base.hear(us(1.1), us(1.0), b"sums") is None
+    assert base.hear(us(1.1), us(1.0), b"sums", -6) is None
     assert computer.stations[0].heard == [(1.0, b"sums")]
+    assert computer.stations[0].snrs_db == [-6]
     send = base.wake(us(49.9)).send
     assert (send.frequency, send.frame, send.at_us) == (2, b"ask", us(50.0))
 
@@ -81,18 +82,18 @@ def test_a_silent_base_is_an_outage_until_it_answers(link, monkeypatch):
         impatient.setattr(remote_base, "PATIENCE_S", remote_base.REPEAT_S)
         step = base.wake(us(10.0))
         assert (step.send, step.wake_us) == (None, us(10.0 + POLL_S))
-    assert base.hear(us(11.1), us(11.0), b"unheard") is None
+    assert base.hear(us(11.1), us(11.0), b"unheard", -6) is None
     while base.wake(us(20.0)).wake_us != us(49.9):
         pass
-    base.hear(us(21.1), us(21.0), b"sums")
+    base.hear(us(21.1), us(21.0), b"sums", -6)
     assert [frame for station in computer.stations for frame in station.frames] == [b"sums"]
 
 
 @pytest.mark.parametrize("restarts", [False, True])
 def test_recorded_calls_are_not_made_again_and_do_not_disturb_the_link(link, restarts):
     computer, base = link
-    base.hear(us(1.1), us(1.0), b"one")
-    base.hear(us(2.1), us(2.0), b"two")
+    base.hear(us(1.1), us(1.0), b"one", -6)
+    base.hear(us(2.1), us(2.0), b"two", -6)
     if restarts:
         computer.restart()
     for call in computer.calls:

@@ -18,9 +18,9 @@ class Hasty(Scripted):
         self.frame, self.ahead_us, self.replies = bytes(size), ahead_us, replies
 
     def start(self, now_us, clock_is_set):
-        return Step(None, (ALWAYS,), NEVER_US) if self.replies else self.hear(now_us, 0, b"")
+        return Step(None, (ALWAYS,), NEVER_US) if self.replies else self.hear(now_us, 0, b"", 0)
 
-    def hear(self, now_us, started_us, frame):
+    def hear(self, now_us, started_us, frame, snr_db):
         return Step(Send(0, self.frame, now_us + self.ahead_us), (), NEVER_US)
 
 

@@ -58,11 +58,12 @@ class Forwarder:
         self._taken += 1
         return Step(self.sent[self._taken - 1], (), now_us)
 
-    def hear(self, now_us, started_us, frame):
+    def hear(self, now_us, started_us, frame, snr_db):
         self.run_until(now_us)
         ended_us = started_us + LORA.airtime_us(len(frame))
         gps = {"received_at_us": START_UNIX_US + ended_us, "gps_millis": 1} if self.has_gps else {}
-        rxpk = Rxpk(868_100_000, frame, link=LORA, timestamp_us=self._tmst(ended_us), **gps)
+        tmst = self._tmst(ended_us)
+        rxpk = Rxpk(868_100_000, frame, link=LORA, timestamp_us=tmst, snr_db=snr_db, **gps)
         push = Packet(PacketKind.PUSH_DATA, 7, gateway=EUI, packets=[rxpk])
         fetched_us = max(0, ended_us + self._chance.randrange(POLL_US) - now_us)
         self._after(fetched_us, lambda: self._to_server(push))

@@ -10,7 +10,8 @@ from fieldsum.station.core import Station
 def test_the_round_is_closed_only_once_the_acknowledgement_is_on_the_air():
     """Closing can take longer than the 60 ms that a gateway leaves."""
     site, journal = make_workload(example("tiny", bases=1, rounds=1)).site, []
-    station = Station(base_setup(site, make_plan(site), b"secret", site.bases[0]), journal.append)
+    setup = base_setup(site, make_plan(site), b"secret", site.bases[0])
+    station = Station(setup, journal.append, {})
     step, last_send = station.start(0), None
     while not journal:
         now_us, last_send = step.wake_us, step.send or last_send

@@ -33,15 +33,15 @@ from tests.store.running import until
 class Echo(Scripted):
     """Answers each frame as soon as a base may."""
 
-    def hear(self, now_us, started_us, frame):
-        super().hear(now_us, started_us, frame)
+    def hear(self, now_us, started_us, frame, snr_db):
+        super().hear(now_us, started_us, frame, snr_db)
         return self._step(Send(3, frame, now_us + COMPUTE_US))
 
 
 def uplinks(forwarder, times_s):
     """Frames that name the microsecond at which they ended."""
     for ended_us in map(us, times_s):
-        forwarder.hear(ended_us, ended_us - LORA.airtime_us(8), ended_us.to_bytes(8))
+        forwarder.hear(ended_us, ended_us - LORA.airtime_us(8), ended_us.to_bytes(8), 0)
     forwarder.run_until(forwarder.now_us + us(1))
 
 
@@ -76,8 +76,17 @@ def test_only_whole_frames_of_the_sites_modulation_are_heard():
     assert heard == [(1, b"ours"), (2, None), (3, None), (4, None)]
 
 
+def test_the_base_is_given_the_gateways_snr_in_whole_db():
+    node = Echo()
+    forwarder = Forwarder(lambda: node)
+    for second, snr_db in enumerate([-7.75, 0.25, 9.75], 5):
+        forwarder.hear(us(second), us(second) - LORA.airtime_us(4), b"sums", snr_db)
+    forwarder.run_until(us(9))
+    assert node.snrs_db == [-8, 0, 10]
+
+
 KEYS = st.sampled_from(
-    ["rxpk", "txpk_ack", "error", "tmst", "tmms", "time", "stat", "datr", "data"]
+    ["rxpk", "txpk_ack", "error", "tmst", "tmms", "time", "stat", "datr", "data", "lsnr"]
 )
 JSON = st.recursive(
     st.sampled_from([None, 1, float("inf"), "SF7BW125", "a", "2027-03-01"]),
@@ -156,7 +165,7 @@ def test_the_base_keeps_the_duty_cycle_which_a_forwarder_does_not():
 
 def test_a_base_that_cannot_write_its_journal_does_not_answer_and_then_starts_afresh():
     class FullDisk(Echo):
-        def hear(self, now_us, started_us, frame):
+        def hear(self, now_us, started_us, frame, snr_db):
             raise JournalError("no room")
 
     forwarder = Forwarder(iter([FullDisk(), Echo()]).__next__)

@@ -44,9 +44,10 @@ class Wire:
         self.reply = Reply.decode(data, KEY)
         self.nonce = self.reply.nonce
 
-    def call(self, *fields) -> Reply | None:
+    def call(self, *fields, snr_db=0) -> Reply | None:
         self.number, self.reply = self.number + 1, None
-        self.radio.datagram_received(Call(self.number, *fields, nonce=self.nonce).encode(KEY), None)
+        call = Call(self.number, *fields, nonce=self.nonce, snr_db=snr_db)
+        self.radio.datagram_received(call.encode(KEY), None)
         return self.reply
 
     def start(self, now_us, clock_is_set):
@@ -55,8 +56,8 @@ class Wire:
     def wake(self, now_us):
         return self.call(Kind.WAKE, now_us).step
 
-    def hear(self, now_us, started_us, frame):
-        return self.call(Kind.HEAR, now_us, started_us, frame).step
+    def hear(self, now_us, started_us, frame, snr_db):
+        return self.call(Kind.HEAR, now_us, started_us, frame, snr_db=snr_db).step
 
 
 @pytest.fixture

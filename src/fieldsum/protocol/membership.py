@@ -117,12 +117,9 @@ class MemberReceiver:
         self._fingerprints = [0, 0]
 
     def assume(self, members: list[int]) -> None:
-        """Start from a list that both ends were installed with."""
-        self.members, self._copies[0], self._fingerprints[0] = (
-            members,
-            members,
-            _fingerprint(members),
-        )
+        """Start from a list that the sender probably has, in whichever copy."""
+        self.members, self._copies = members, [members, members]
+        self._fingerprints = [_fingerprint(members)] * 2
 
     def read(self, reader: BitReader, round_: int) -> list[int] | None:
         """Return the sensors that are in a message, or None if this end lacks the list."""

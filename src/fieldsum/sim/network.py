@@ -28,7 +28,7 @@ class Output(NamedTuple):
 
 
 class Network:
-    """A base's journal is on its disk, and so outlives its outages."""
+    """A base's journal and checkpoints are on its disk, and so outlive its outages."""
 
     def __init__(
         self,
@@ -40,6 +40,7 @@ class Network:
     ) -> None:
         self._site, self._plan = site, plan
         self._journals: dict[int, list[Delivery]] = {base: [] for base in site.bases}
+        self._shelves: dict[int, dict[int, bytes]] = {base: {} for base in site.bases}
         self._logs: list[RoundLog] = []
         sensors = partial(make_sensor, site, plan, SECRET)
         self.field = Field(
@@ -64,4 +65,4 @@ class Network:
 
     def _make_base(self, base: int) -> Station:
         setup = base_setup(self._site, self._plan, SECRET, base)
-        return Station(setup, self._journals[base].append)
+        return Station(setup, self._journals[base].append, self._shelves[base])

@@ -22,6 +22,7 @@ from fieldsum.protocol.frames import Route, Status
 from fieldsum.protocol.hardware import Step
 from fieldsum.protocol.health import HealthReport
 from fieldsum.protocol.schedule import BASE_COPIES, LEAD_US, has_beacon
+from fieldsum.station.checkpoints import Checkpoint, Shelf
 from fieldsum.station.decoding import Decoder, Recovered
 from fieldsum.units import MC_PER_MAH
 
@@ -35,10 +36,12 @@ _CLOSE_ROUND = -1
 
 
 class Station:
-    def __init__(self, setup: BaseSetup, deliver: Callable[[Delivery], None]) -> None:
+    def __init__(self, setup: BaseSetup, deliver: Callable[[Delivery], None], shelf: Shelf) -> None:
         """`deliver` must have the delivery on disk when it returns."""
         settings = setup.settings
-        self._setup, self._deliver = setup, deliver
+        self._setup, self._deliver, self._shelf = setup, deliver, shelf
+        self._recovered: list[Recovered] = []
+        """Since the last checkpoint."""
         self._mac = Mac(setup.base, settings, is_base=True)
         self._mac.clock.error_us = _CLOCK_ERROR_US
         self.children = Children(self._mac, self._solve)
@@ -58,8 +61,10 @@ class Station:
     def start(self, now_us: int, clock_is_set: bool = True) -> Step:
         mac = self._mac
         mac.now_us = now_us
-        self.children.restore(self._setup.roots[: self._capacity])
         self._begin_round(now_us // mac.schedule.round_us)
+        kept = Checkpoint.load(self._shelf, self._reading_round())
+        self.children.restore((kept[-1].roots if kept else self._setup.roots)[: self._capacity])
+        self._decoder.recall(each for checkpoint in kept for each in checkpoint.readings)
         return mac.step()
 
     def wake(self, now_us: int) -> Step:
@@ -172,6 +177,7 @@ class Station:
         by_round: dict[int, list[Readings]] = defaultdict(list)
         for each in recovered:
             by_round[each.round].append(_readings(each))
+            self._recovered.append(each)
         for round_, readings in by_round.items():
             for delivery in split_by_area(self._setup.area_of, self._mac.node, round_, readings):
                 self._areas[self._reading_round()].add(delivery.area)
@@ -208,6 +214,9 @@ class Station:
         for area in sorted({base, *self._areas[round_], *self._areas[round_ - 1]}):
             self._deliver(Delivery(area, base, round_, closes_round=True))
         self._areas = defaultdict(set, {round_: self._areas[round_]})
+        roots = [(child.node, child.slot, child.membership.members) for child in self.children.all]
+        Checkpoint(round_, roots, self._recovered).keep(self._shelf)
+        self._recovered = []
 
 
 def _readings(recovered: Recovered) -> Readings:

@@ -4,7 +4,7 @@ import sqlite3
 import time
 import zlib
 from collections.abc import Iterator, Sequence
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
 import structlog
@@ -22,6 +22,7 @@ PRAGMA journal_mode = WAL;
 PRAGMA synchronous = FULL;
 CREATE TABLE IF NOT EXISTS deliveries (number INTEGER PRIMARY KEY AUTOINCREMENT, data BLOB);
 CREATE TABLE IF NOT EXISTS setup (data BLOB);
+CREATE TABLE IF NOT EXISTS checkpoints (data BLOB);
 """
 
 
@@ -42,6 +43,7 @@ class Journal:
 
     def __init__(self, path: Path) -> None:
         self._path = path
+        self.checkpoints = _Checkpoints(self)
         try:
             path.parent.mkdir(parents=True, exist_ok=True)
             with self._guarded():
@@ -111,6 +113,21 @@ class Journal:
         if database := _open(self._path):
             return database
         raise JournalError(f"{self._path}: even a new journal is damaged")
+
+
+class _Checkpoints:
+    """The `Shelf` in a journal."""
+
+    def __init__(self, journal: Journal) -> None:
+        self._journal = journal
+
+    def __setitem__(self, place: int, record: bytes) -> None:
+        self._journal._run("REPLACE INTO checkpoints (rowid, data) VALUES (?, ?)", place, _sealed(record))
+
+    def values(self) -> Iterator[bytes]:
+        """Yield those that can be read: a base can start without any."""
+        with suppress(JournalError):
+            yield from (record for _, record in self._journal._sound_rows("checkpoints"))
 
 
 def _sealed(data: bytes) -> bytes:

@@ -86,7 +86,7 @@ class RadioSide(asyncio.DatagramProtocol):
             self._station.update(setup)
 
     def make_station(self) -> Station:
-        self._station = Station(self._setup, self._deliver)
+        self._station = Station(self._setup, self._deliver, self.journal.checkpoints)
         return self._station
 
     def _deliver(self, delivery: Delivery) -> None:

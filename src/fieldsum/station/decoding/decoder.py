@@ -1,7 +1,7 @@
 """Turn the payload of a root's message into intervals that hold each sensor's readings."""
 
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
 import numpy as np
@@ -91,6 +91,15 @@ class Decoder:
                 any(attempt.is_hopeless or _is_stormy(attempt.group) for attempt in trusted),
             )
         return Result(readings, wants_more)
+
+    def recall(self, readings: Iterable[Recovered]) -> None:
+        """Rebuild the forecasts from readings that were recovered earlier, the oldest first."""
+        for each in readings:
+            if each.channel < len(self._probes):
+                ids, probes = each.ids.tolist(), self._probes[each.channel]
+                exact = np.array([self._exact_of(sensor) >> each.channel & 1 for sensor in ids])
+                cells = probes.cells(ids, np.zeros_like(exact), exact)
+                probes.observe(each.round, cells, each.low, each.high)
 
     def feedback(self, root: int) -> int:
         return self._controls[root].feedback() if root in self._controls else feedback.NOTHING

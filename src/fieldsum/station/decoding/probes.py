@@ -100,7 +100,13 @@ class Probes:
             symbols, cells.widths, cells.shifts, self._cuts, self._grid.steps
         )
         has_reading = (symbols != NO_READING) & (low <= high)
-        is_news = round > self.heard_round(cells)
+        low, high = np.where(has_reading, low, -1), np.where(has_reading, high, -1)
+        self.observe(round, cells, low, high)
+        return low, high
+
+    def observe(self, round: int, cells: Cells, low: Ints, high: Ints) -> None:
+        """Update the forecasts with intervals, as `learn` returns them."""
+        has_reading, is_news = high >= 0, round > self.heard_round(cells)
         worked = is_news & (self.heard_round(cells) == self._table["read_round"][cells.rows])
         worked &= self.has_read(cells)
         rates = self._table["failure_rate"]
@@ -112,7 +118,6 @@ class Probes:
         forecast.update(self._states, rows, gaps, lows, highs)
         self._table["read_round"][rows] = round
         self._table["heard_round"][cells.rows[is_news]] = round
-        return np.where(has_reading, low, -1), np.where(has_reading, high, -1)
 
     def _add(self, sensor: int) -> int:
         row = self._row_of[sensor] = len(self._row_of)
