@@ -183,7 +183,7 @@ class Study:
             return "disowned"
         if child.outcome != frames.MISSED:
             return "members" if child.outcome == frames.MEMBERS_UNKNOWN else None
-        if child.slot != sensor.routing.slot:
+        if (child.slot, child.frequency) != (sensor.routing.slot, sensor.routing.frequency):
             return "wrong slot"
         if self._prr(node, parents[node]) < USABLE_PRR:
             return "poor link"

@@ -13,7 +13,7 @@ from fieldsum.node.link import Inbound
 from fieldsum.node.mac import CHILD_DATA, REPLY_GUARD_US, SEND_NACK, Mac, Window
 from fieldsum.protocol import frames
 from fieldsum.protocol.bitstream import BitReader
-from fieldsum.protocol.frames import Join
+from fieldsum.protocol.frames import Request
 from fieldsum.protocol.health import HealthReport, read_report
 from fieldsum.protocol.membership import MAX_MEMBERS, MemberReceiver
 from fieldsum.protocol.schedule import LAST_SLOT, LEAD_US, NACKS, POSITIONS
@@ -41,6 +41,7 @@ class Child(Inbound):
         # Of this round.
         self.outcome = frames.MISSED
         self.next_slot = 0
+        self.next_frequency = 0
         self.nacks = 0
         self.wanted = 0
         """The flags of the next NACK."""
@@ -73,7 +74,7 @@ class Children:
             child.is_listed = True
             self.all.append(child)
 
-    def admit(self, request: Join, own_slot: int, has_room: bool) -> int:
+    def admit(self, request: Request, own_slot: int, has_room: bool) -> int:
         """Take a join request, and return the kind of frame that answers it."""
         slot = self._mac.schedule.slot_under(request.sender, request.slot, own_slot)
         child = self.find(request.sender)
@@ -81,8 +82,9 @@ class Children:
             return frames.REFUSED
         if child is None:
             self.all.append(Child(request.sender, slot, _NEW_CHILD_ERROR_US))
+            self.all[-1].frequency = request.frequency
             return frames.ADOPTED
-        child.slot, child.misses = slot, 0
+        child.slot, child.frequency, child.misses = slot, request.frequency, 0
         child.note_lateness(2 * _NEW_CHILD_ERROR_US)
         return frames.ALREADY_A_CHILD
 
@@ -92,7 +94,7 @@ class Children:
         if child is not None and status.parent != self._mac.node:
             self.drop(node)
         elif child is not None:
-            child.slot = status.slot
+            child.slot, child.frequency = status.slot, status.frequency
 
     def drop(self, node: int) -> None:
         self._stop_asking(node)
@@ -143,7 +145,9 @@ class Children:
         """Stop listening, and forget the children that have been silent for too long."""
         for child in self.all:
             self._stop_asking(child.node)
-            child.slot, child.next_slot, child.fragments = child.next_slot or child.slot, 0, {}
+            if child.next_slot:
+                child.slot, child.frequency = child.next_slot, child.next_frequency
+            child.next_slot, child.fragments = 0, {}
             if child.outcome >= frames.MISSED:
                 child.misses += 1
                 child.is_listed = child.is_listed and child.misses < _UNLIST_AFTER_MISSES
@@ -191,7 +195,7 @@ class Children:
         if header.parent_hint != frames.parent_hint(mac.node, mac.round):
             self.drop(child.node)
             return
-        child.next_slot = header.next_slot
+        child.next_slot, child.next_frequency = header.next_slot, header.next_frequency
         if header.route is not None and not header.route.exists():
             child.is_listed = False
             self._stop_asking(child.node)

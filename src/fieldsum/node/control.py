@@ -16,11 +16,10 @@ from fieldsum.node.children import Children
 from fieldsum.node.helping import Helping, helper_hint
 from fieldsum.node.mac import ANY_FRAME, Mac
 from fieldsum.node.neighbours import MAX_NEIGHBOURS, Neighbour, Neighbours, filter_of
-from fieldsum.node.objective import CHILD_WEIGHT
 from fieldsum.node.routing import ATTACHED, DETACHED, Routing
 from fieldsum.node.uplink import Uplink
 from fieldsum.protocol import frames
-from fieldsum.protocol.frames import Beacon, Join, Status
+from fieldsum.protocol.frames import Beacon, Request, Status
 from fieldsum.protocol.keys import TAG_BYTES
 from fieldsum.protocol.schedule import (
     BEACON_ROUNDS,
@@ -34,8 +33,10 @@ from fieldsum.protocol.schedule import (
 
 _SCAN_ROUNDS: Final = 2 * BEACON_ROUNDS
 """A sensor that has just found the time listens to all beacons for so long."""
-_SAMPLED_BEACONS: Final = 9
+_SAMPLED_BEACONS: Final = 7
 """The neighbours' beacons that an idle sensor listens to in three rounds, beside those it must."""
+_ALERT_ROUNDS: Final = 2 * BEACON_ROUNDS
+_RECRUITING_LOAD: Final = 8
 _EAGER_ROUNDS: Final = 12
 _EAGER_NEIGHBOURS: Final = 18
 """A sensor that is newly detached listens for invitations from so many, for so long."""
@@ -73,6 +74,8 @@ class Control:
         self._scans_left = 0
         self._asked: list[int] = []
         """In this round."""
+        self._is_forming = False
+        self._alert_until_round = 0
         self._asked_slot = 0
         self._verdicts: list[tuple[int, int]] = []
         self._answer_us = 0
@@ -81,14 +84,17 @@ class Control:
         self._told_hops = 0
         """The depth at which the children listen for its update."""
 
-    def note_time_found(self) -> None:
-        self._scans_left = _SCAN_ROUNDS
+    def note_time_found(self, is_forming: bool) -> None:
+        """Begin to scan. If all are doing so, it joins only afterwards, when they hear invitations."""
+        self._scans_left, self._is_forming = _SCAN_ROUNDS, is_forming
 
     def on_timer(self, timer: int, peer: int, detail: int) -> None:
         if timer == radio.CHOOSE_PARENT:
             self.choose_parent()
         elif timer == radio.SEND_JOIN:
             self.send_join(peer, detail)
+        elif timer == radio.SEND_RECRUIT:
+            self.send_recruit(peer)
         elif timer == radio.SEND_ANSWER:
             self.send_answer()
         elif timer == radio.JOINS_OVER:
@@ -105,9 +111,11 @@ class Control:
         self._asked, self._inviters, self._verdicts = [], [], []
         self._told_hops = routing.route.hops
         if routing.has_route():
-            cells = JOIN_CELLS if self._neighbours.any_detached() else 1
+            cells = JOIN_CELLS if self._neighbours.any(False) else 1
             self._listen_for_joins(schedule.join_us(mac.node, mac.round), cells, JOIN_CELLS)
-        mac.set_timer(mac.now_us, radio.CHOOSE_PARENT)
+        if not (self._scans_left and self._is_forming):
+            mac.set_timer(mac.now_us, radio.CHOOSE_PARENT)
+        self._plan_recruits()
         mac.set_timer(
             mac.clock.local_us(schedule.step_us(0, mac.round)) - LEAD_US, radio.JOINS_OVER
         )
@@ -131,7 +139,7 @@ class Control:
         routing, parent = self._routing, self._routing.parent
         if parent is not None and parent.is_due and routing.misses and routing.has_route():
             routing.note_silence()
-        self._neighbours.close_round(routing.kept())
+        self._neighbours.close_round(self._kept())
 
     # Joining.
 
@@ -177,8 +185,9 @@ class Control:
         at_us, frequency = mac.now_us + LEAD_US, schedule.control_frequency(node, mac.round)
         self._asked.append(node)
         self._asked_slot = routing.slot_to_ask_for()
-        request = Join(mac.node, self._asked_slot, routing.state != ATTACHED)
-        if mac.send(frequency, node, request.encode(), at_us, ESSENTIAL):
+        request = Request(mac.node, self._asked_slot, routing.frequency)
+        request.is_urgent = routing.state != ATTACHED
+        if mac.send(frequency, node, request.encode(frames.JOIN), at_us, ESSENTIAL):
             at_us += answer_delay_us(mac, cells_left)
             mac.expect(radio.JOIN_ANSWER, node, 0, frequency, at_us, self._join_guard_us())
             if at_us < mac.clock.local_us(schedule.step_us(0, mac.round)):
@@ -197,11 +206,12 @@ class Control:
             self._aggregator.note_new_parent()
         routing.adopt(neighbour, self._asked_slot)
         self._mac.cancel_timer(radio.CHOOSE_PARENT)
+        self._plan_recruits()
         self.plan_update()
 
     def hear_join(self, started_us: int, frame: bytes) -> None:
         mac, routing = self._mac, self._routing
-        request, parent = read_join(mac, frame), routing.parent
+        request, parent = read_request(mac, frame), routing.parent
         is_in_time = started_us < self._answer_us - LEAD_US
         if request is None or not is_in_time or not mac.budget.allows(mac.now_us, ESSENTIAL):
             return
@@ -209,7 +219,7 @@ class Control:
         if routing.has_route() and parent is not None and parent.node != request.sender:
             has_room = routing.has_room(request.is_urgent)
             verdict = self._children.admit(request, routing.slot, has_room)
-        self.discover(request.sender)
+        self.discover(request.sender, True)
         if not self._verdicts:
             mac.set_timer(self._answer_us - LEAD_US, radio.SEND_ANSWER)
         self._verdicts.append((request.sender, verdict))
@@ -232,11 +242,39 @@ class Control:
     def _join_guard_us(self) -> int:
         return _JOIN_GUARD_US + 2 * self._mac.clock.uncertainty_us(self._mac.now_us)
 
+    # Helpers.
+
+    def _plan_recruits(self) -> None:
+        """Plan a request to each helper that may not know of its duty."""
+        mac, routing = self._mac, self._routing
+        is_heard_anyway = mac.round < self._alert_until_round and routing.load() < _RECRUITING_LOAD
+        for node in routing.helpers if routing.has_route() and not is_heard_anyway else []:
+            at_us = mac.clock.local_us(mac.schedule.join_us(node, mac.round)) - LEAD_US
+            if at_us >= mac.now_us:
+                mac.set_timer(at_us, radio.SEND_RECRUIT, node)
+
+    def send_recruit(self, node: int) -> None:
+        mac, routing, helper = self._mac, self._routing, self._neighbours.all.get(node)
+        if helper is None or helper.is_recruited or node not in routing.helpers:
+            return
+        request = Request(mac.node, routing.slot, routing.frequency)
+        request.seat, request.seats = 1 + routing.helpers.index(node), 1 + len(routing.helpers)
+        frequency, body = mac.schedule.control_frequency(node, mac.round), request.encode(frames.RECRUIT)
+        if mac.send(frequency, node, body, mac.now_us + LEAD_US, USEFUL):
+            helper.is_recruited, helper.recruits = True, helper.recruits + 1
+
+    def hear_recruit(self, frame: bytes) -> None:
+        request = read_request(self._mac, frame)
+        if request is not None:
+            ward = self.discover(request.sender, True)
+            weight = ward.status.weight if ward is not None and ward.status is not None else 1
+            self._helping.enlist(request, _JOIN_GUARD_US, weight)
+
     # Beacons.
 
     def status(self) -> Status:
         status, mac = self._routing.status(), self._mac
-        busy = len(self._helping.wards) + status.weight // _LOAD_PER_BUSY
+        busy = (self._helping.weight() + status.weight) // _LOAD_PER_BUSY
         is_spent = not mac.budget.allows(mac.now_us, USEFUL)
         status.busy = frames.MAX_BUSY if is_spent else min(frames.MAX_BUSY, busy)
         status.feedback = self._aggregator.feedback()
@@ -246,16 +284,17 @@ class Control:
         mac, routing = self._mac, self._routing
         routing.choose_helpers()
         helpers = routing.helpers if routing.has_route() else []
-        self._uplink.seats = 1 + len(helpers)
-        send_beacon(mac, self.status(), self._neighbours, helpers)
+        send_beacon(mac, self.status(), self._neighbours, helpers, list(self._helping.wards))
 
-    def discover(self, node: int) -> Neighbour | None:
-        mac = self._mac
+    def discover(self, node: int, is_needed: bool = False) -> Neighbour | None:
+        """Return a node's entry in the table, and make one if there is room or it is needed."""
         if node in self._neighbours.all:
             return self._neighbours.all[node]
-        return self._neighbours.discover(
-            node, _JOIN_GUARD_US + mac.clock.error_us, self._routing.kept()
-        )
+        kept = self._kept() + [node] * is_needed
+        return self._neighbours.discover(node, _JOIN_GUARD_US + self._mac.clock.error_us, kept)
+
+    def _kept(self) -> list[int]:
+        return self._routing.kept() + list(self._helping.wards)
 
     def note_gossip(self, node: int) -> None:
         """Try a neighbour's neighbour, if there is room for it, and else now and then."""
@@ -270,15 +309,16 @@ class Control:
         table, frequency = self._neighbours.all, schedule.beacon_frequency(mac.round)
         from_us = mac.clock.local_us(schedule.step_us(0, mac.round))
         span_us = schedule.control_us - schedule.joins_us
-        needed = routing.kept() + list(self._helping.wards)
+        needed = self._kept()
         sampled = len(table)
-        if routing.state == ATTACHED and not self._scans_left:
+        if self._scans_left or not routing.has_route():
+            self._alert_until_round = mac.round + _ALERT_ROUNDS
+        if routing.state == ATTACHED and mac.round >= self._alert_until_round:
             sampled = _SAMPLED_BEACONS * _LOAD_PER_BUSY * 2 // (_LOAD_PER_BUSY * 2 + routing.load())
         for each in table.values():
             if has_beacon(each.node, mac.round) or each.is_base():
-                is_relay = each.status is not None and each.status.weight > CHILD_WEIGHT
                 draw = choice(each.node + mac.node, mac.round, _SAMPLE, len(table))
-                is_drawn = draw < (sampled * 4 // 3 if is_relay else sampled * 2 // 3)
+                is_drawn = draw < sampled
                 each.is_due = is_drawn or each.node in needed or each.status is None
                 if each.is_due:
                     at_us = mac.clock.local_us(schedule.beacon_us(each.node, mac.round))
@@ -359,12 +399,15 @@ class Control:
 # What a base does too.
 
 
-def send_beacon(mac: Mac, status: Status, neighbours: Neighbours, helpers: list[int]) -> None:
+def send_beacon(mac: Mac, status: Status, neighbours: Neighbours, helpers: list[int], wards: list[int]) -> None:
     beacon, good = Beacon(mac.node, mac.round, status), neighbours.good()
     for each in good:
         beacon.heard |= each.bits[filter_of(mac.round)]
     if good:
         beacon.gossip = good[choice(mac.node, mac.round, _GOSSIP, len(good))].node
+    beacon.wards = 0
+    for ward in wards:
+        beacon.wards |= frames.ward_bit(ward, mac.round)
     beacon.helpers = [helper_hint(helper, mac.node) for helper in helpers]
     body = beacon.encode(mac.settings.max_frame_bytes - TAG_BYTES)
     frequency = mac.schedule.beacon_frequency(mac.round)
@@ -377,9 +420,9 @@ def read_beacon(mac: Mac, frame: bytes) -> Beacon | None:
     return beacon if mac.signer.unseal(beacon.round, beacon.sender, frames.BEACON, frame) else None
 
 
-def read_join(mac: Mac, frame: bytes) -> Join | None:
+def read_request(mac: Mac, frame: bytes) -> Request | None:
     """Return a join request that was made to this node, in this round."""
-    request = frames.decode_join(frame[:-TAG_BYTES])
+    request = frames.decode_request(frame[:-TAG_BYTES])
     return request if mac.signer.unseal(mac.round, request.sender, mac.node, frame) else None
 
 

@@ -1,6 +1,7 @@
 """A helper's side of a link: overhear a neighbour's message, and repeat it if its parent asks.
 
-The neighbour, its **ward**, names its helpers in each beacon.
+The neighbour, its **ward**, recruits each new helper with a request, and names them all in each
+beacon. A helper confirms its wards in its own.
 """
 
 from typing import Final
@@ -11,11 +12,12 @@ from fieldsum.node.link import Inbound
 from fieldsum.node.mac import NACK_FOR_WARD, WARD_DATA, Mac, Window
 from fieldsum.protocol import frames
 from fieldsum.protocol.bitstream import BitReader
-from fieldsum.protocol.frames import Beacon
+from fieldsum.protocol.frames import Beacon, Request
 from fieldsum.protocol.hardware import NEVER_US
 from fieldsum.protocol.schedule import hint
 
 MAX_WARDS: Final = 7
+_WARD_WEIGHT: Final = 16
 _LEASE_ROUNDS: Final = 6
 _PARENT_GUARD_US: Final = 3_000
 """How far a ward's parent's clock may be from the ward's."""
@@ -42,18 +44,26 @@ class Helping:
 
     def note_beacon(self, beacon: Beacon, error_us: int) -> None:
         """Take up, or give up, the duty that a beacon gives this sensor."""
-        node, wards, status = beacon.sender, self.wards, beacon.status
-        name = helper_hint(self._mac.node, node)
+        status, name = beacon.status, helper_hint(self._mac.node, beacon.sender)
         if name not in beacon.helpers or status.parent == self._mac.node:
-            wards.pop(node, None)
+            self.wards.pop(beacon.sender, None)
             return
-        if node not in wards:
-            wards[node] = Ward(node, error_us)
-        ward = wards[node]
-        ward.seat, ward.seats = 1 + beacon.helpers.index(name), 1 + len(beacon.helpers)
-        ward.slot, ward.weight, ward.misses = status.slot, status.weight, 0
+        request = Request(beacon.sender, status.slot, status.frequency)
+        request.seat, request.seats = 1 + beacon.helpers.index(name), 1 + len(beacon.helpers)
+        self.enlist(request, error_us, status.weight)
+
+    def enlist(self, request: Request, error_us: int, weight: int) -> None:
+        """Take up a duty. If that makes too many, give up the lightest ward."""
+        node, wards = request.sender, self.wards
+        ward = wards[node] = wards.get(node) or Ward(node, error_us)
+        ward.slot, ward.frequency, ward.weight = request.slot, request.frequency, weight
+        ward.seat, ward.seats, ward.misses = request.seat, request.seats, 0
         if len(wards) > MAX_WARDS:
             del wards[min([(each.weight, each.node) for each in wards.values()])[1]]
+
+    def weight(self) -> int:
+        """Return what its wards drain, on the scale of `objective.weight`."""
+        return sum([_WARD_WEIGHT + ward.weight // 4 for ward in self.wards.values()])
 
     def open_round(self) -> None:
         """Listen for each ward's message, unless a child's is due at the same time."""
@@ -74,7 +84,9 @@ class Helping:
         is_first, ward.misses = not ward.fragments, 0
         ward.take(mac, window, started_us, frame)
         if frames.decode_fragment(frame)[0] == 0:
-            ward.slot = frames.read_header(BitReader(frame[1:]), mac.round).next_slot or ward.slot
+            header = frames.read_header(BitReader(frame[1:]), mac.round)
+            if header.next_slot:
+                ward.slot, ward.frequency = header.next_slot, header.next_frequency
         if is_first:
             guard_us = _PARENT_GUARD_US + mac.clock.error_us
             link.await_nacks(

@@ -11,7 +11,7 @@ from typing import Final
 from fieldsum.node.mac import REPLY_GUARD_US, Mac, Window
 from fieldsum.protocol import frames
 from fieldsum.protocol.keys import TAG_BYTES
-from fieldsum.protocol.schedule import NACKS, POSITIONS
+from fieldsum.protocol.schedule import NACKS, POSITIONS, hint
 
 COPY: Final = -1
 """The attempt that is sent unasked, by a sensor that has had little else to send."""
@@ -24,16 +24,26 @@ _PLAIN_NACKS: Final = 2
 """The first NACKs for one fragment are answered twice, and later ones in every position."""
 
 
+def first_frequency(node: int) -> int:
+    """Return the frequency on which a sensor sends until it has found a better one."""
+    return hint(node, 0, frames.FREQUENCY_BITS)
+
+
 class Peer:
     """Another node to which this one listens: when it sends, and how punctually."""
 
     def __init__(self, node: int, slot: int, error_us: int) -> None:
         self.node = node
         self.slot = slot
+        self.frequency = first_frequency(node)
+        """Of the first attempt at its message."""
         self.error_us = error_us
         """The largest recent error in the time of its frames."""
         self.misses = 0
         """Frames in a row that were due and did not come."""
+
+    def tuning(self, mac: Mac) -> int:
+        return self.frequency % mac.settings.frequencies
 
     def note_lateness(self, late_us: int) -> None:
         self.error_us = max(self.error_us * 3 // 4, abs(late_us))
@@ -64,7 +74,7 @@ class Inbound(Peer):
         self.due_us = mac.clock.local_us(schedule.data_us(self.node, self.slot, mac.round))
         count = min(schedule.fragments, self.count + (1 if self._may_grow else 0))
         count = count if 4 * guard_us < schedule.spacing_us else 1
-        frequency = schedule.data_frequency(self.node, mac.round, 0)
+        frequency = self.tuning(mac)
         mac.expect(
             purpose, self.node, 0, frequency, self.due_us, guard_us, count, schedule.spacing_us
         )

@@ -37,6 +37,7 @@ SEND_DATA: Final = 9
 SOLICIT: Final = 10
 SEARCH: Final = 11
 SEND_ANSWER: Final = 12
+SEND_RECRUIT: Final = 13
 
 REPLY_GUARD_US: Final = 500
 """For a frame whose time is counted from one that has just been sent."""

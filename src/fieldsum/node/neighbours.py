@@ -9,7 +9,7 @@ Ratios are in 256ths.
 from typing import Final
 
 from fieldsum.node.link import Peer
-from fieldsum.protocol.frames import FILTER_BITS, Status
+from fieldsum.protocol.frames import FILTER_BITS, FREQUENCY_BITS, Status
 from fieldsum.protocol.schedule import BEACON_ROUNDS, mix
 
 ONE: Final = 256
@@ -32,6 +32,10 @@ _BLOCKED_MISSES: Final = 4
 _GONE_MISSES: Final = 8
 _HEARSAY_MISSES: Final = 2
 _UNLISTED_PERCENT: Final = 65
+_UNTRIED_PRR: Final = 220
+"""It is above the usual, so that a merely usual frequency is left for an untried one."""
+_UNTRIED_SAMPLES: Final = 10
+_SWITCH_MARGIN: Final = 14
 _FILTER: Final = 11
 
 
@@ -58,6 +62,11 @@ class Neighbour(Peer):
         self.is_due = False
         """This sensor is listening for its beacon."""
         self.shunned_until_round = 0
+        self.wanted_slot = 0
+        self.recruits = 0
+        """The requests to be a helper that it has been sent, and has not confirmed."""
+        self.is_recruited = False
+        """It has been sent one since its last beacon, or that beacon confirmed the duty."""
         self._heard = 0
         self._samples = 0
         self._ratio = 0
@@ -80,6 +89,11 @@ class Neighbour(Peer):
         if self._heard > 1 or self.is_due:  # The frame that reveals a neighbour is no fair sample.
             self._sample(True)
         self.misses, self.is_due = 0, False
+
+    def note_duty(self, is_confirmed: bool) -> None:
+        """Take what a helper's beacon says of whether it helps this sensor."""
+        self.is_recruited = is_confirmed
+        self.recruits = max(0, self.recruits - 1) if is_confirmed else self.recruits
 
     def note_missed(self) -> None:
         self._sample(False)
@@ -123,6 +137,31 @@ class Neighbour(Peer):
         self._ratio += ((_DB * ONE if is_heard else 0) - self._ratio) // self._samples
 
 
+class Frequencies:
+    """How often a first attempt reaches the parent on each frequency. Outdoors they differ."""
+
+    def __init__(self, count: int) -> None:
+        count = min(count, 1 << FREQUENCY_BITS)
+        self._ratios = [_DB * _UNTRIED_PRR] * count
+        self._samples = [_UNTRIED_SAMPLES] * count
+
+    def note(self, frequency: int, is_heard: bool) -> None:
+        index = frequency % len(self._ratios)
+        self._samples[index] = min(self._samples[index] + 1, 2 * _MEMORY)
+        change = (_DB * ONE if is_heard else 0) - self._ratios[index]
+        self._ratios[index] += change // self._samples[index]
+
+    def best(self, present: int) -> int:
+        """Return the present frequency, unless another promises clearly more."""
+        count = len(self._ratios)
+        best = present
+        for step in range(1, count):
+            least = self._ratios[best % count] + (_DB * _SWITCH_MARGIN if best == present else 0)
+            if self._ratios[(present + step) % count] > least:
+                best = (present + step) % count
+        return best
+
+
 class Neighbours:
     def __init__(self, node: int, capacity: int = MAX_NEIGHBOURS) -> None:
         self.all: dict[int, Neighbour] = {}
@@ -153,8 +192,12 @@ class Neighbours:
             if neighbour.is_gone() and neighbour.node not in kept:
                 del self.all[neighbour.node]
 
-    def any_detached(self) -> bool:
-        return any([each.status and not each.status.route.exists() for each in self.all.values() if not each.misses])
+    def any(self, has_route: bool) -> bool:
+        """Return whether any neighbour that is still heard has a route, or has none."""
+        for each in self.all.values():
+            if each.status is not None and not each.misses and each.status.route.exists() == has_route:
+                return True
+        return False
 
     def good(self) -> list[Neighbour]:
         """Return those that are heard well, in order of id."""

@@ -26,10 +26,11 @@ LOSS_SCALE: Final = 28
 """A link that falls this far short of sound costs one more hop, and twice as far, four."""
 _UNHELPED_HOPS: Final = (8, 3, 1)
 """What a link costs for the fades that it cannot get round, by its number of helpers."""
-_HELPER_LOADS: Final = (0, 0, 2, 8)
+_HELPER_LOADS: Final = (0, 0, 0, 4)
 """The load from which a sensor asks for a first, second, third and fourth helper."""
-_BUSY_PENALTY: Final = 8
-_LOYALTY: Final = 90
+_BUSY_PENALTY: Final = 3
+_MOST_RECRUITS: Final = 3
+_LOYALTY: Final = 70
 """With `_BUSY_PENALTY`, in 256ths of a helper's PRR: how much better another must be."""
 _SHARED_PATH: Final = 3
 """Within one root's branch, about one part in so many of a path is changed by a move."""
@@ -79,17 +80,23 @@ def possible_helpers(good: list[Neighbour], parent: Neighbour, bits: list[int]) 
         and parent.lists(each.bits)
         and each.status is not None
         and not each.is_base()
+        and each.recruits < _MOST_RECRUITS
     ]
 
 
-def choose_helpers(possible: list[Neighbour], present: list[int], load: int) -> list[int]:
-    """Return the ids of the best helpers: well heard, not busy, and if possible the same ones."""
+def choose_helpers(possible: list[Neighbour], present: list[int], load: int, draw: int) -> list[int]:
+    """Return the ids of the best helpers: well heard and not busy. Those that stay keep their seats.
+
+    `draw` is random, so that a busy helper's wards do not all leave it at once.
+    """
     scores = []
     for each in possible:
         busy = MAX_BUSY if each.status is None else each.status.busy
-        score = min(each.inbound(), SOUND_PRR) - _BUSY_PENALTY * busy * busy // 4
-        scores.append((-score - (_LOYALTY if each.node in present else 0), each.node))
+        score = min(each.inbound(), SOUND_PRR) - _BUSY_PENALTY * busy * busy
+        score += _LOYALTY + draw % _LOYALTY if each.node in present else 0
+        scores.append((-score, each.node))
     wanted = len([least for least in _HELPER_LOADS[:MAX_HELPERS] if load >= least])
     chosen = [node for _, node in sorted(scores)[:wanted]]
-    kept = [node for node in present if node in chosen]
-    return kept + [node for node in chosen if node not in kept]
+    new = [node for node in chosen if node not in present]
+    seated = [node if node in chosen else new.pop(0) if new else -1 for node in present]
+    return [node for node in seated if node >= 0] + new

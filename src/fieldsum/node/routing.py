@@ -13,8 +13,9 @@ from typing import Final
 from fieldsum.node import objective
 from fieldsum.node.budget import IMPORTANT, OPTIONAL, USEFUL
 from fieldsum.node.children import Children
+from fieldsum.node.link import first_frequency
 from fieldsum.node.mac import Mac
-from fieldsum.node.neighbours import ONE, Neighbour, Neighbours
+from fieldsum.node.neighbours import ONE, Frequencies, Neighbour, Neighbours
 from fieldsum.node.objective import HOP
 from fieldsum.protocol import frames
 from fieldsum.protocol.frames import MAX_AGE, MAX_HOPS, NO_ROUTE, Route, Status
@@ -59,14 +60,19 @@ _BACKOFF_ROUNDS: Final = 5
 _SHUNNED_ROUNDS: Final = 12
 _SETTLING_ROUNDS: Final = 6
 """After a move, the costs that it changed take about this long to come back to the sensor."""
-_LEAST_GAIN: Final = HOP * 5 // 4
-_LEAST_GAIN_PERCENT: Final = 8
+_LEAST_GAIN: Final = HOP * 3 // 2
+_LEAST_GAIN_PERCENT: Final = 12
 _MOST_MOVES_PERCENT: Final = 60
 _SCATTER: Final = 2 * HOP
-_PUSH_COST: Final = HOP
+_PUSH_COST: Final = 2 * HOP
+_PUSH_ROUNDS: Final = 2
+_WISH_ROUNDS: Final = 18
+_EASY_GAP: Final = 2
+"""A sensor tries to stay this many slots further from its parent than it must."""
+_MOVE_GAIN: Final = 60
 _OTHER_BASE_COST: Final = 2 * HOP
 """Another base must first be sent whole values."""
-_FIRST_LINK_COST: Final = 4 * HOP
+_FIRST_LINK_COST: Final = 3 * HOP
 """The worst link that a detached sensor takes at once. Each round of waiting doubles it."""
 _NEWS_PERCENT: Final = 30
 _NEWS_LOAD: Final = 8
@@ -81,7 +87,11 @@ class Routing:
         self.state = SEARCHING
         self.parent: Neighbour | None = None
         self.slot = LAST_SLOT - choice(mac.node, 0, _MOVE, LAST_SLOT // 2)
+        self.frequency = first_frequency(mac.node)
         self.next_slot = 0
+        self.next_frequency = 0
+        self.wanted_slot = 0
+        """An earlier slot, for which its children should make room."""
         self.helpers: list[int] = []
         self.route = Route(NO_ROUTE, 0, MAX_HOPS, 0, 0, -MAX_AGE)
         """With no route, its base and round say which routes are too old to be trusted."""
@@ -97,6 +107,13 @@ class Routing:
         self._children = children
         self._link_cost = HOP
         self._told_cost = 0
+        self._frequencies = Frequencies(mac.settings.frequencies)
+        self._wished_slot = 0
+        self._wished_until_round = 0
+        """It would move to a better parent, if it sent in that slot."""
+        self._pushed_round = -1
+        self._offers = 0
+        """The rounds for which it has been detached beside a neighbour with a route."""
 
     def handle(self, event: int) -> None:
         """Make the transition for an event, if this state has one."""
@@ -128,6 +145,7 @@ class Routing:
         self._update_route()
         status = Status(self.route, self.slot, self.parent.node if self.parent else self._mac.node)
         status.weight = objective.weight(self.load(), len(self._children.all))
+        status.frequency = self.frequency
         status.has_room = self.has_room(False)
         return status
 
@@ -163,6 +181,7 @@ class Routing:
             if old is not None and self.state == PROBING:
                 old.shunned_until_round = mac.round + _SHUNNED_ROUNDS
             self.parent, self.changed_round = parent, mac.round
+            self._frequencies, self._wished_until_round = Frequencies(mac.settings.frequencies), 0
             self._children.drop(parent.node)
             self.note_news()
         self._move_to(mac.schedule.slot_under(mac.node, asked_slot, parent.slot))
@@ -184,6 +203,7 @@ class Routing:
             self._abandon_parent()
         elif self.has_route() or self._is_feasible(theirs):
             if slot != self.slot:
+                self.frequency = self.next_frequency if self.next_slot else self.frequency
                 self._move_to(slot)
             if not self.has_route():
                 self.note_acknowledged()
@@ -215,6 +235,7 @@ class Routing:
             self.note_acknowledged()
         if self.parent is not None and outcome <= frames.MISSED:
             self.parent.note_sent(outcome == frames.HEARD)
+            self._frequencies.note(self.frequency, outcome == frames.HEARD)
 
     def note_news(self) -> None:
         """Record that the children, if there are any, should not wait for the next message."""
@@ -252,7 +273,12 @@ class Routing:
 
     def begin_round(self) -> None:
         mac = self._mac
+        self._offers = self._offers + 1 if self.state == DETACHED and self._neighbours.any(True) else 0
+        is_missing = any([child.misses for child in self._children.all])
+        if is_missing and mac.round <= self._pushed_round + _PUSH_ROUNDS:
+            self._announce()
         if self.next_slot and self.parent is not None:
+            self.frequency = self.next_frequency
             self._move_to(mac.schedule.slot_under(mac.node, self.next_slot, self.parent.slot))
         self._children.members()
         if self.has_route() and (
@@ -290,8 +316,16 @@ class Routing:
         )
         gain = present - cost - _LEAST_GAIN - present * _LEAST_GAIN_PERCENT // 100
         # Many see the same gain at once, so each moves only with a chance in proportion to it.
-        percent = min(_MOST_MOVES_PERCENT, 100 * gain // present)
-        return [best] if choice(mac.node, mac.round, _MOVE, 100) < percent else []
+        percent = min(_MOST_MOVES_PERCENT, _MOVE_GAIN * gain // present)
+        is_wishing = mac.round < self._wished_until_round
+        if gain <= 0 or not (is_wishing or choice(mac.node, mac.round, _MOVE, 100) < percent):
+            return []
+        if self._room() >= best.slot + mac.schedule.least_gap + 1:
+            return [best]
+        self._wished_slot = best.slot + mac.schedule.least_gap + 1
+        if not is_wishing:
+            self._wished_until_round = mac.round + _WISH_ROUNDS
+        return []
 
     def slot_to_ask_for(self) -> int:
         """Return the slot for a join request: its own, which its helpers and children know."""
@@ -300,29 +334,47 @@ class Routing:
     def choose_helpers(self) -> None:
         parent, bits = self.parent, self._neighbours.bits
         if parent is not None:
+            draw = choice(self._mac.node, self._mac.round, _MOVE + 1, 1 << 16)
             possible = objective.possible_helpers(self._neighbours.good(), parent, bits)
-            self.helpers = objective.choose_helpers(possible, self.helpers, self.load())
+            self.helpers = objective.choose_helpers(possible, self.helpers, self.load(), draw)
             self._link_cost = objective.link_cost(parent.quality(bits), len(possible))
 
     def plan_slot(self) -> None:
-        """Plan a move towards the preferred slot, in a round whose beacon will confirm it."""
+        """Plan a better slot and frequency, for a round whose beacon will confirm them.
+
+        To send earlier it may need room from its children, and they from theirs. So a subtree
+        moves from the leaves inwards, and no link is broken on the way.
+        """
         mac, parent, schedule = self._mac, self.parent, self._mac.schedule
-        if parent is None or self.state != ATTACHED or not has_beacon(mac.node, mac.round + 1):
+        self.wanted_slot = 0
+        if parent is None or self.state != ATTACHED:
             return
-        wanted = schedule.preferred_slot(mac.node, parent.slot)
-        room = min([child.slot - schedule.least_gap for child in self._children.all] + [LAST_SLOT])
-        is_spacious = self.slot > wanted + (LAST_SLOT - self.slot) // 32
-        if is_spacious and mac.budget.allows(mac.now_us, OPTIONAL):
-            self.next_slot = wanted
-        elif self.slot < min(wanted, parent.slot + 2 * schedule.least_gap - 1, room):
-            self.next_slot = min(wanted, room)
+        above, slot = max(parent.slot, parent.wanted_slot), self.slot
+        preferred = min(LAST_SLOT, schedule.preferred_slot(mac.node, above))
+        least = min(preferred, above + schedule.least_gap + _EASY_GAP)
+        is_wishing = mac.round < self._wished_until_round
+        least = max(least, self._wished_slot if is_wishing else 0)
+        if slot < least <= self._room():
+            slot = max(least, min(preferred, self._room() - _EASY_GAP))
+        elif slot < least:
+            self.wanted_slot = least
+        elif slot > preferred + 2 + (LAST_SLOT - slot) // 24 and not is_wishing:
+            slot = preferred if mac.budget.allows(mac.now_us, OPTIONAL) else slot
+        frequency = self._frequencies.best(self.frequency)
+        if has_beacon(mac.node, mac.round + 1) and (slot, frequency) != (self.slot, self.frequency):
+            self.next_slot, self.next_frequency = slot, frequency
+
+    def _room(self) -> int:
+        """Return the earliest slot that it could take without moving a child."""
+        least_gap = self._mac.schedule.least_gap
+        return min([child.slot - least_gap for child in self._children.all] + [LAST_SLOT])
 
     def _ranked(self, is_urgent: bool) -> list[tuple[int, Neighbour]]:
         """Return the neighbours that could be its parent, each with the cost, the cheapest first."""
         mac, load, members = self._mac, self.load(), self._children.members()
         good, bits, table = self._neighbours.good(), self._neighbours.bits, self._neighbours.all
-        worst = _FIRST_LINK_COST << max(0, min(8, mac.round - self.changed_round))
-        found = []
+        worst = _FIRST_LINK_COST << max(0, min(8, self._offers - 1))
+        room, found = self._room(), []
         for each in table.values():
             status = each.status
             if status is None or not self._may_ask(each, status, is_urgent) or each.node in members:
@@ -336,7 +388,7 @@ class Routing:
             if self.has_route():
                 cost += _OTHER_BASE_COST if status.route.base != self.route.base else 0
                 cost += (
-                    _PUSH_COST if each.slot + mac.schedule.least_gap > self.slot and load > 1 else 0
+                    _PUSH_COST if each.slot + mac.schedule.least_gap > room else 0
                 )
             if is_urgent:  # Or all who seek a parent at once would ask the same one.
                 cost += choice(mac.node + each.node, mac.round, _MOVE, _SCATTER + cost // 8)
@@ -380,6 +432,7 @@ class Routing:
         self.news = max(self.news, 1 if slot < self.slot else 0)
         self.slot, self.next_slot = slot, 0
         if self._children.push(slot):
+            self._pushed_round = self._mac.round
             self._announce()
 
     def _announce(self) -> None:

@@ -64,6 +64,7 @@ class Sensor:
             self._search.begin(False)
             return mac.step()
         self._take_time(now_us, now_us)
+        self._control.note_time_found(place is None)
         if place is not None:
             for node, percent in place.neighbours:
                 neighbour = self._control.discover(node)
@@ -108,6 +109,8 @@ class Sensor:
                     self._take_time(started_us, sent_us)
             elif kind == frames.JOIN:
                 self._control.hear_join(started_us, frame)
+            elif kind == frames.RECRUIT:
+                self._control.hear_recruit(frame)
             elif kind == frames.SOLICITATION and self.routing.has_route():
                 answer_solicitation(mac, started_us, frame)
             else:
@@ -129,7 +132,7 @@ class Sensor:
         mac.budget.begin(mac.now_us)
         mac.round = network_us // mac.schedule.round_us
         self.routing.handle(states.TIME_FOUND)
-        self._control.note_time_found()
+        self._control.note_time_found(False)
         mac.set_timer(mac.now_us, radio.ROUND_START, mac.round)
 
     def _begin_round(self, round_: int) -> None:
@@ -171,7 +174,9 @@ class Sensor:
         if parent is not None:
             for copy in range(BASE_COPIES if parent.is_base() else 1):
                 at_us = mac.clock.local_us(self._parent_us(parent, copy))
-                frequency = mac.schedule.data_frequency(parent.node, mac.round, copy)
+                frequency = parent.tuning(mac)
+                if parent.is_base():
+                    frequency = mac.schedule.data_frequency(parent.node, mac.round, copy)
                 guard_us = parent.guard_us(mac)
                 mac.expect(radio.PARENT_DATA, parent.node, copy, frequency, at_us, guard_us)
                 self._awaited += 1 if routing.has_route() else 0
@@ -188,14 +193,16 @@ class Sensor:
         mac, routing, parent = self.mac, self.routing, self.routing.parent
         header = Header(0 if parent is None else frames.parent_hint(parent.node, mac.round))
         members, at_us = [], mac.now_us + LEAD_US
-        self._uplink.has_readings = False
+        self._uplink.has_readings, self._uplink.frequency = False, routing.frequency
+        self._uplink.seats = 1 + len(routing.helpers)
         if parent is not None and routing.has_route():
             self.children.close_round()
             members = self.children.members()
             if mac.round % mac.settings.rounds_per_reading == 0:
                 self._sample()
             routing.plan_slot()
-            header.next_slot, header.wants_ack = routing.next_slot, routing.wants_ack()
+            header.next_slot, header.next_frequency = routing.next_slot, routing.next_frequency
+            header.wanted_slot, header.wants_ack = routing.wanted_slot, routing.wants_ack()
             self._awaited += 1 if header.wants_ack else 0
         if self.children.all or not members:
             header.route, header.feedback = routing.status().route, self._aggregator.feedback()
@@ -270,10 +277,9 @@ class Sensor:
         else:
             header = frames.read_header(BitReader(body[1:]), mac.round)
             outcome, feedback = header.outcome_for(mac.node, mac.round), header.feedback
-            parent.slot, status.route = (
-                header.next_slot or parent.slot,
-                header.route or status.route,
-            )
+            parent.wanted_slot, status.route = header.wanted_slot, header.route or status.route
+            if header.next_slot:
+                parent.slot, parent.frequency = header.next_slot, header.next_frequency
         self._note_time(parent, late_us)
         routing.follow_parent()
         if not (was_sent and routing.has_route()):
@@ -322,12 +328,13 @@ class Sensor:
             return
         neighbour.note_beacon(beacon.round, snr_db)
         neighbour.filters[filter_of(beacon.round)] = beacon.heard
+        neighbour.note_duty(neighbour.node in routing.helpers and beacon.wards & frames.ward_bit(mac.node, beacon.round) != 0)
         self.helping.note_beacon(beacon, neighbour.error_us)
         self._note_status(neighbour, beacon.status, late_us)
         self._control.note_gossip(beacon.gossip)
 
     def _note_status(self, neighbour: Neighbour, status: Status, late_us: int) -> None:
-        neighbour.status, neighbour.slot = status, status.slot
+        neighbour.status, neighbour.slot, neighbour.frequency = status, status.slot, status.frequency
         self._note_time(neighbour, late_us)
         self.children.note_status(neighbour.node, status)
         if neighbour is self.routing.parent:

@@ -23,7 +23,8 @@ class Uplink:
     def __init__(self, mac: Mac, aggregator: Aggregator) -> None:
         self.membership = MemberSender()
         self.seats = 1
-        """This sensor and its helpers, as its last beacon named them."""
+        """This sensor and its helpers."""
+        self.frequency = 0
         self.has_readings = False
         """The last message was to carry readings."""
         self._mac = mac
@@ -82,7 +83,9 @@ class Uplink:
     def _send_fragment(self, attempt: int, index: int, at_us: int) -> None:
         mac = self._mac
         body = frames.encode_fragment(index, len(self._chunks), self._chunks[index])
-        frequency = mac.schedule.data_frequency(mac.node, mac.round, attempt)
+        frequency = self.frequency % mac.settings.frequencies
+        if attempt:
+            frequency = mac.schedule.data_frequency(mac.node, mac.round, attempt)
         mac.send(frequency, 0, body, at_us, ESSENTIAL if attempt or index else SCHEDULED)
 
     def _compose(self) -> None:

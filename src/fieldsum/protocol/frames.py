@@ -20,6 +20,7 @@ JOIN: Final = 0x83
 SOLICITATION: Final = 0x84
 TIME: Final = 0x85
 ANSWER: Final = 0x86
+RECRUIT: Final = 0x87
 
 # What became of a join request.
 REFUSED: Final = 0
@@ -49,6 +50,9 @@ MAX_HELPERS: Final = 4
 MAX_BUSY: Final = 7
 FILTER_BITS: Final = 60
 FRAGMENT_OVERHEAD_BYTES: Final = 1 + TAG_BYTES
+FREQUENCY_BITS: Final = 3
+"""A message is first sent on one of the first eight frequencies."""
+WARD_FILTER_BITS: Final = 16
 BASE_BITS: Final = 3
 ROOT_BITS: Final = 5
 HELPER_BITS: Final = 10
@@ -137,7 +141,10 @@ class Header:
         self.parent_hint = parent_hint
         self.wants_ack = False
         self.next_slot = 0
-        """Its slot from the next round, or 0 if that is unchanged."""
+        self.next_frequency = 0
+        """Its slot and frequency from the next round. The slot is 0 if neither changes."""
+        self.wanted_slot = 0
+        """If not 0, a slot that it would take if its children made room."""
         self.route: Route | None = None
         """With the two below, it is sent only by a sensor that has children."""
         self.feedback = 0
@@ -149,9 +156,11 @@ class Header:
         writer.fixed(1 if self.next_slot else 0, 1)
         if self.next_slot:
             writer.fixed(self.next_slot, 8)
+            writer.fixed(self.next_frequency, FREQUENCY_BITS)
         writer.fixed(0 if self.route is None else 1, 1)
         if self.route is not None:
             self.route.write(writer, round_)
+            writer.fixed(1 << 8 | self.wanted_slot if self.wanted_slot else 0, 9 if self.wanted_slot else 1)
             writer.fixed(self.feedback << 3 | len(self.acks), 9)
             for ack in self.acks:
                 writer.fixed(ack, _HINT_BITS + 2)
@@ -166,11 +175,19 @@ class Header:
 def read_header(reader: BitReader, round_: int) -> Header:
     header = Header(reader.fixed(_HINT_BITS))
     header.wants_ack = reader.fixed(1) == 1
-    header.next_slot = reader.fixed(8) if reader.fixed(1) else 0
     if reader.fixed(1):
-        header.route, header.feedback = _read_route(reader, round_), reader.fixed(6)
+        header.next_slot, header.next_frequency = reader.fixed(8), reader.fixed(FREQUENCY_BITS)
+    if reader.fixed(1):
+        header.route = _read_route(reader, round_)
+        header.wanted_slot = reader.fixed(8) if reader.fixed(1) else 0
+        header.feedback = reader.fixed(6)
         header.acks = [reader.fixed(_HINT_BITS + 2) for _ in range(reader.fixed(3))]
     return header
+
+
+def ward_bit(ward: int, round_: int) -> int:
+    """Return the bit that stands for a ward in the beacon of its helper."""
+    return 1 << hint(ward, round_, 4)
 
 
 def parent_hint(node: int, round_: int) -> int:
@@ -250,6 +267,7 @@ class Status:
         self.slot = slot
         self.parent = parent
         """Its own id if it has none."""
+        self.frequency = 0
         self.weight = 0
         """How much it relays: see `node/objective.py`."""
         self.busy = 0
@@ -261,6 +279,7 @@ class Status:
     def write(self, writer: BitWriter, round_: int) -> None:
         self.route.write(writer, round_)
         writer.fixed(self.slot, 8)
+        writer.fixed(self.frequency, FREQUENCY_BITS)
         writer.golomb(self.parent, _ID_ORDER)
         _write_scaled(writer, self.weight, 2)
         writer.fixed((self.busy << 1 | (1 if self.has_room else 0)) << 6 | self.feedback, 10)
@@ -273,7 +292,8 @@ class Status:
 
 def _read_status(reader: BitReader, round_: int) -> Status:
     route, slot = _read_route(reader, round_), reader.fixed(8)
-    status = Status(route, slot, _read_id(reader))
+    frequency, status = reader.fixed(FREQUENCY_BITS), Status(route, slot, _read_id(reader))
+    status.frequency = frequency
     status.weight, rest = _read_scaled(reader, 2), reader.fixed(10)
     status.busy, status.has_room, status.feedback = rest >> 7, rest & 64 != 0, rest & 63
     return status
@@ -292,8 +312,10 @@ class Beacon:
         self.status = status
         self.heard = 0
         """A Bloom filter of the neighbours that it hears well."""
+        self.wards = -1
+        """Another, of those that it helps."""
         self.gossip = sender
-        """One of those, which may be the hearer's neighbour too."""
+        """A neighbour that it hears well, which may be the hearer's neighbour too."""
         self.helpers: list[int] = []
         """A hint of each of the neighbours that it asks to overhear its messages."""
 
@@ -305,6 +327,7 @@ class Beacon:
         self.status.write(writer, self.round)
         writer.fixed(self.heard, FILTER_BITS)
         names = BitWriter()
+        names.fixed(self.wards & (1 << WARD_FILTER_BITS) - 1, WARD_FILTER_BITS)
         names.golomb(self.gossip, _ID_ORDER)
         if writer.length + names.length <= 8 * max_bytes:
             writer.extend(names)
@@ -318,34 +341,43 @@ def decode_beacon(body: bytes) -> Beacon:
     sender, round_ = _read_id(reader), reader.fixed(24)
     beacon = Beacon(sender, round_, _read_status(reader, round_))
     beacon.heard = reader.fixed(FILTER_BITS)
-    if reader.remaining > _ID_ORDER:
-        beacon.gossip = _read_id(reader)
+    if reader.remaining > WARD_FILTER_BITS:
+        beacon.wards, beacon.gossip = reader.fixed(WARD_FILTER_BITS), _read_id(reader)
         count = min(MAX_HELPERS, reader.remaining // HELPER_BITS)
         beacon.helpers = [reader.fixed(HELPER_BITS) for _ in range(count)]
     return beacon
 
 
-class Join:
-    """A request to become, or to stay, a node's child."""
+class Request:
+    """A `JOIN`, to become or to stay a node's child, or a `RECRUIT`, to have it as a helper."""
 
-    def __init__(self, sender: int, slot: int, is_urgent: bool) -> None:
+    def __init__(self, sender: int, slot: int, frequency: int) -> None:
         self.sender = sender
         self.slot = slot
         """The slot that it would keep, or 0 for any."""
-        self.is_urgent = is_urgent
-        """The sender has no working parent."""
+        self.frequency = frequency
+        self.is_urgent = False
+        """Of a join: the sender has no working parent."""
+        self.seat = 0
+        self.seats = 0
+        """Of a recruit: the helper's place among those that repeat the sender's message."""
 
-    def encode(self) -> bytes:
-        writer = _begin(JOIN)
+    def encode(self, kind: int) -> bytes:
+        writer = _begin(kind)
         writer.golomb(self.sender, _ID_ORDER)
-        writer.fixed(self.slot << 1 | (1 if self.is_urgent else 0), 9)
+        writer.fixed(self.slot, 8)
+        writer.fixed(self.frequency, FREQUENCY_BITS)
+        writer.fixed((self.seat << 3 | self.seats) << 1 | (1 if self.is_urgent else 0), 7)
         return writer.to_bytes()
 
 
-def decode_join(body: bytes) -> Join:
+def decode_request(body: bytes) -> Request:
     reader = BitReader(body[1:])
     sender, slot = _read_id(reader), reader.fixed(8)
-    return Join(sender, slot, reader.fixed(1) == 1)
+    request = Request(sender, slot, reader.fixed(FREQUENCY_BITS))
+    request.seat, request.seats = reader.fixed(3), max(1, reader.fixed(3))
+    request.is_urgent = reader.fixed(1) == 1
+    return request
 
 
 def encode_answer(status: Status, round_: int, verdicts: list[tuple[int, int]]) -> bytes:

@@ -153,7 +153,7 @@ class Schedule:
         return self._first_nack_us + (attempt - 1) * self._nack_period_us + jitter_us
 
     def data_frequency(self, node: int, round_: int, attempt: int) -> int:
-        """Return the frequency of a message (attempt 0), or of a NACK and its answers."""
+        """Return the frequency of a copy, or of a NACK and its answers. These hop."""
         count, draw = self._frequencies, mix(node, round_, _FREQUENCY)
         return (draw + attempt * (1 + (draw >> 16) % max(1, count - 1))) % count
 

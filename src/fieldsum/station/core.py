@@ -70,7 +70,7 @@ class Station:
             if timer == radio.ROUND_START:
                 self._begin_round(max(peer, now_us // mac.schedule.round_us))
             elif timer == radio.SEND_BEACON:
-                control.send_beacon(mac, self._status(), self._neighbours, [])
+                control.send_beacon(mac, self._status(), self._neighbours, [], [])
             elif timer == radio.DATA_PHASE:
                 self._neighbours.close_round([])
                 mac.clock.set(now_us, now_us)
@@ -148,7 +148,7 @@ class Station:
                 neighbour.note_beacon(beacon.round, snr_db)
 
     def _hear_join(self, started_us: int, frame: bytes) -> None:
-        request = control.read_join(self._mac, frame)
+        request = control.read_request(self._mac, frame)
         if request is not None:
             status, is_known = self._status(), self._setup.channels_of(request.sender) is not None
             is_spare = request.is_urgent and len(self.children.all) < self._capacity
