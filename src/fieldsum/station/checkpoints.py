@@ -32,12 +32,15 @@ class Checkpoint(NamedTuple):
     round: int
     roots: list[tuple[int, int, list[int]]]
     """The id, slot and members of each of the base's children."""
+    frequencies: list[int]
+    """On which each of them sends."""
     readings: list[Recovered]
 
     def keep(self, shelf: Shelf) -> None:
         """Write it in the place of the one that is `KEPT_ROUNDS` older."""
         readings = [(r.round, r.channel, [r.ids, r.low, r.high]) for r in self.readings]
-        text = json.dumps([_VERSION, self.round, self.roots, readings], default=np.ndarray.tolist)
+        fields = [_VERSION, self.round, self.roots, self.frequencies, readings]
+        text = json.dumps(fields, default=np.ndarray.tolist)
         shelf[self.round % KEPT_ROUNDS] = zlib.compress(text.encode(), 1)
 
     @classmethod
@@ -46,8 +49,8 @@ class Checkpoint(NamedTuple):
         found = []
         for record in shelf.values():
             with suppress(zlib.error, ValueError):
-                version, round_, roots, rows = json.loads(zlib.decompress(record))
+                version, round_, roots, frequencies, rows = json.loads(zlib.decompress(record))
                 if version == _VERSION and round_ <= until_round:
                     readings = [Recovered(r, c, *np.array(ends, np.int64)) for r, c, ends in rows]
-                    found.append(cls(round_, list(map(tuple, roots)), readings))
+                    found.append(cls(round_, list(map(tuple, roots)), frequencies, readings))
         return sorted(found, key=lambda checkpoint: checkpoint.round)

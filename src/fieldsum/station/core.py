@@ -62,9 +62,7 @@ class Station:
         mac = self._mac
         mac.now_us = now_us
         self._begin_round(now_us // mac.schedule.round_us)
-        kept = Checkpoint.load(self._shelf, self._reading_round())
-        self.children.restore((kept[-1].roots if kept else self._setup.roots)[: self._capacity])
-        self._decoder.recall(each for checkpoint in kept for each in checkpoint.readings)
+        self._restore(Checkpoint.load(self._shelf, self._reading_round()))
         return mac.step()
 
     def wake(self, now_us: int) -> Step:
@@ -105,6 +103,14 @@ class Station:
         except MalformedFrameError:
             pass  # It is treated as lost.
         return mac.step()
+
+    def _restore(self, kept: list[Checkpoint]) -> None:
+        """Take up the children and the forecasts from checkpoints, or else the first tree."""
+        last = kept[-1] if kept else Checkpoint(0, self._setup.roots, [], [])
+        self.children.restore(last.roots[: self._capacity])
+        for child, frequency in zip(self.children.all, last.frequencies, strict=False):
+            child.frequency = frequency
+        self._decoder.recall(each for checkpoint in kept for each in checkpoint.readings)
 
     def _make_decoder(self) -> Decoder:
         settings = self._setup.settings
@@ -215,7 +221,8 @@ class Station:
             self._deliver(Delivery(area, base, round_, closes_round=True))
         self._areas = defaultdict(set, {round_: self._areas[round_]})
         roots = [(child.node, child.slot, child.membership.members) for child in self.children.all]
-        Checkpoint(round_, roots, self._recovered).keep(self._shelf)
+        frequencies = [child.frequency for child in self.children.all]
+        Checkpoint(round_, roots, frequencies, self._recovered).keep(self._shelf)
         self._recovered = []
 
 
