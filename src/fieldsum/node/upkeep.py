@@ -67,9 +67,9 @@ class Upkeep:
     def count_round(self, probes_uc: int) -> None:
         """Add a round to the charge meter, and save that now and then."""
         mac, charges = self._mac, self._mac.settings.charges
-        radio_uc = (mac.sent_us * charges.send_ua + mac.listened_us * charges.listen_ua) // 10**6
+        radio_uc = (mac.sent_us * charges.send_ua + mac.listened_us * charges.listen_ua) // 1_000_000
         radio_uc += mac.wakeups * charges.wake_uc + mac.frames * charges.frame_uc
-        self._used_uc += radio_uc + charges.sleep_na * mac.schedule.round_us // 10**9 + probes_uc
+        self._used_uc += radio_uc + charges.sleep_na * mac.schedule.round_us // 1_000_000_000 + probes_uc
         mac.sent_us, mac.listened_us, mac.wakeups, mac.frames = 0, 0, 0, 0
         self._rounds_on += 1
         if self._rounds_on % self._rounds(_SAVE_HOURS) == 0:
