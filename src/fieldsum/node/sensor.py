@@ -350,6 +350,7 @@ class Sensor:
         if is_source and status is not None and status.route.exists():
             was_calibrated = clock.is_calibrated
             clock.synchronise(self.mac.now_us, -late_us, status.route.is_calibrated)
-            self._confirm_by_round = _NEVER
+            if self.mac.round + _CONFIRM_ROUNDS > self._confirm_by_round:
+                self._confirm_by_round = _NEVER
             if clock.is_calibrated and not was_calibrated:
                 routing.note_news()
