@@ -48,6 +48,13 @@ def test_a_burst_of_messages_is_noticed(plot):
         checks.messages_are_even(plot.site, plot.world, [*plot.logs[:3], burst, *plot.logs[4:]])
 
 
+def test_a_quiet_hour_is_noticed_though_the_median_holds(plot):
+    logs = [replace(log, time_s=log.time_s[log.sender > 0], sender=log.sender[log.sender > 0]) for log in plot.logs]
+    checks.messages_are_even(plot.site, plot.world, logs)
+    with pytest.raises(BrokenPromiseError, match="promise 5"):
+        checks.messages_are_bounded(plot.site, plot.world, logs)
+
+
 def test_a_lasting_ring_of_routes_is_noticed():
     loops = checks.Loops()
     with pytest.raises(BrokenPromiseError, match="a routing loop"):

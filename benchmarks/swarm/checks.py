@@ -3,6 +3,8 @@
 import numpy as np
 
 HOUR_S = 3600.0
+CLOCK_SLACK_S = 3.0
+"""A frame that recurs every hour by a sensor's clock may come a little more than an hour apart."""
 LOOP_ROUNDS = 8
 """Sensors may believe in a ring of routes for this long, since each learns only by radio."""
 
@@ -85,6 +87,28 @@ def messages_are_even(site, world, logs):
             f"sent {sent[worst].max():.0f} messages, and the median {median[worst]:g}"
         )
     return float(ratio[worst])
+
+
+def messages_are_bounded(site, world, logs):
+    """Promise 5 whoever the median is: no sensor's hour holds three times another's, at any time."""
+    time_s = np.concatenate([log.time_s for log in logs])
+    sender = np.concatenate([log.sender for log in logs])
+    outages, quiet, busy = list(_outages(site, world)), [], []
+    for sensor in range(site.sensor_count):
+        own_s = np.sort(time_s[sender == sensor])
+        downs_s = [(from_s, until_s) for node, from_s, until_s in outages if node == sensor]
+        starts_s = np.array([0, *own_s + 1e-6, *(until_s for _, until_s in downs_s)])
+        ends_s = starts_s + HOUR_S + CLOCK_SLACK_S
+        is_up = ends_s <= len(logs) * site.round_s
+        for from_s, until_s in downs_s:
+            is_up &= (ends_s <= from_s) | (until_s <= starts_s)
+        counts = own_s.searchsorted(ends_s) - own_s.searchsorted(starts_s)
+        quiet += [(n, sensor, at_s) for n, at_s in zip(counts[is_up], starts_s[is_up], strict=True)]
+        counts = own_s.searchsorted(own_s + HOUR_S, "right") - np.arange(len(own_s))
+        busy += [(n, sensor, at_s) for n, at_s in zip(counts, own_s, strict=True)]
+    if quiet and busy and max(busy)[0] > 3 * min(quiet)[0]:
+        hours = (f"sensor {s} sent {n} from {at_s:.0f} s" for n, s, at_s in (max(busy), min(quiet)))
+        raise BrokenPromiseError(f"promise 5 by luck only: in an hour {', and '.join(hours)}")
 
 
 def _outages(site, world):

@@ -49,6 +49,7 @@ class Trial:
         answers = self.engine.stored_answers()
         checks.nothing_counts_twice(self.site, self.deliveries, answers)
         checks.bounds_hold(self.site, self.world, answers)
+        checks.messages_are_bounded(self.site, self.world, self.logs)
         return checks.messages_are_even(self.site, self.world, self.logs)
 
     def node(self, number):

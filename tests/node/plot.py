@@ -36,9 +36,9 @@ class Plot(Trial):
         self.is_lost = lambda sent, receiver: False
         self.field.air.drop = self._drop
 
-    def fault(self, kind, *nodes, rounds=np.inf, **details):
+    def fault(self, kind, *nodes, rounds=np.inf, after_s=1, **details):
         """Start a fault just after the next round begins."""
-        fault = Fault(kind, self.field.now_s + 1, nodes, rounds * self.site.round_s, **details)
+        fault = Fault(kind, self.field.now_s + after_s, nodes, rounds * self.site.round_s, **details)
         self.field.add_fault(fault)
         object.__setattr__(self.world, "faults", (*self.world.faults, fault))
 

@@ -78,14 +78,14 @@ def test_a_sensor_that_is_given_an_old_time_as_it_starts_still_finds_the_true_on
 
 def test_an_old_join_request_is_not_answered():
     plot = Plot(chain(1), surveyed=[])
-    plot.run(6)
+    plot.run(12)
     old = plot.frames([frames.JOIN], 0, 1)[-1]
     plot.fault("death", 0)
     plot.run(12)
     at_s = plot.field.now_s + old.start_s % plot.site.round_s
     plot.field.receive(at_s, at_s + old.end_s - old.start_s, 0, old.frequency, old.frame)
     plot.run(1)
-    assert plot.frames([frames.JOIN], 0, 1, since_round=18)
+    assert plot.frames([frames.JOIN], 0, 1, since_round=24)
     assert not plot.node(1).children.all
 
 

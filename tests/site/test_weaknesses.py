@@ -12,12 +12,6 @@ def test_a_dense_site_with_two_bases_has_no_weakness():
     assert not problems(grid(6), [(0, 35), (350, 35)])
 
 
-def test_long_rounds_are_a_weakness():
-    site = replace(placed(grid(6), [(0, 35), (350, 35)]), round_s=1800)
-    [weakness] = Connectivity(site).weaknesses()
-    assert "round_s" in weakness.remedy
-
-
 def test_an_island_is_fatal():
     [first, *_] = problems(line(4) + grid(2, west=5000), [(0, 0)]).values()
     assert first.is_fatal

@@ -1,10 +1,12 @@
 """Limit what a node sends in any hour.
 
-No sensor may send more than three times the median sensor's messages. Every sensor, whatever its
-state, sends a message in each round and a beacon in every third, so the median is at least that
-many. A sensor that keeps under three times as many keeps the promise without knowing anything of
-the others. What is left after its scheduled frames are its **extras**: NACKs, repeats and joins.
-A few are held back for the hour after a restart, when a sensor cannot know what it has sent.
+No sensor may send more than three times the median sensor's messages. So every sensor, whatever its
+state, sends at least a **floor** of messages in any hour, and never more than three times as many.
+That keeps the promise without knowing anything of the others.
+
+The floor is a message in each round, a beacon in every third, and two more. What is left under the
+cap are its **extras**: NACKs, repeats and joins. A sensor that restarts cannot know what it has
+sent, so the cap is kept by a token bucket over the last hour, which a restart empties.
 
 A sender says how important a frame is by a **reserve**: the share of the hour's extras, in
 twelfths, that must be left for more important ones.
@@ -24,6 +26,7 @@ OPTIONAL: Final = 6
 
 FEWEST_EXTRAS: Final = 2
 _MARGIN_US: Final = 1_000_000
+"""For the crystal's error. The floor and the cap both hold over an hour that is this much longer."""
 _RESTART_SHARE: Final = 6
 """One extra in so many is held back for a restart."""
 
@@ -47,42 +50,56 @@ class Budget:
 
     def __init__(self, schedule: Schedule) -> None:
         fewest, most = scheduled_frames(schedule)
-        spare = 3 * (fewest + FEWEST_EXTRAS) - most
+        self.floor = fewest + FEWEST_EXTRAS
+        spare = 3 * self.floor - most
         self._round_us = schedule.round_us
         self._latest_us: list[int] = []
         """When the last few extras were sent."""
-        self._after_restart = spare // _RESTART_SHARE
-        self.extras = spare - self._after_restart
+        self.extras = spare - spare // _RESTART_SHARE
         """Messages in an hour, beyond the scheduled ones."""
         self._spent_us: list[int] = []
+        self._refill_us = (HOUR_US + _MARGIN_US) // (3 * self.floor - self.extras) + 1
+        """The bucket holds as many tokens as there are extras, and gains one in this time."""
+        self._sent_us: list[int] = []
+        """When it sent its last messages of any kind, ascending."""
+        self._started_us = 0
+        self._has_restarted = False
 
-    def assume_spent(self, now_us: int) -> None:
-        """Count the hour that a restart has erased as spent, but for the part held back.
-
-        That part is released evenly over the hour, so restarting again gains nothing.
-        """
-        held = self._after_restart
-        self._spent_us = [now_us - HOUR_US * (held - each) // (held + 1) for each in range(held)]
-        self._spent_us += [now_us] * (self.extras - held)
+    def start(self, now_us: int, has_restarted: bool) -> None:
+        """Begin to count. The hour that a restart has erased is taken to have spent all it could."""
+        self._started_us, self._has_restarted = now_us, has_restarted
 
     def left(self, now_us: int) -> int:
         """Return how many extra messages may still be sent."""
         spent_us = self._spent_us
         while spent_us and spent_us[0] < now_us - HOUR_US - _MARGIN_US:
             spent_us.pop(0)
-        return self.extras - len(spent_us)
+        left, tokens = self.extras - len(spent_us), self._tokens(now_us)
+        if self._is_recovering(now_us):
+            return min(left, tokens)
+        return left if tokens > 1 else 0  # The last token is for the round's message.
 
     def allows(self, now_us: int, reserve: int) -> bool:
         return 12 * self.left(now_us) > reserve * self.extras
 
     def spend(self, at_us: int, round_: int, air_us: int, reserve: int) -> bool:
         """Count a frame that is to be sent at `at_us`, or return False if it may not be."""
+        if not (self._tokens(at_us) > 0 if reserve == SCHEDULED else self.allows(at_us, reserve)):
+            return False
         if reserve != SCHEDULED:
-            if not self.allows(at_us, reserve):
-                return False
             self._spent_us.append(at_us)
             self._latest_us = self._latest_us[1:] + [at_us]  # noqa: RUF005
+        self._sent_us = sorted(self._sent_us + [at_us])[-3 * self.floor :]  # noqa: RUF005
         return True
+
+    def due_us(self, is_paced: bool) -> int:
+        """Return when it must send again to keep to the floor: at the latest, or evenly paced."""
+        sent_us, owed = self._sent_us, self.floor - len(self._sent_us)
+        due_us = self._started_us + HOUR_US - owed * _MARGIN_US
+        if owed <= 0:
+            due_us = sent_us[-self.floor] + HOUR_US + _MARGIN_US
+        last_us = sent_us[-1] if sent_us else self._started_us
+        return min(due_us, last_us + (HOUR_US - _MARGIN_US) // self.floor) if is_paced else due_us
 
     def begin(self, now_us: int) -> None:
         """Start to count, as if the extras of the last hour had been evenly spaced."""
@@ -94,6 +111,21 @@ class Budget:
             if at_us + HOUR_US + _MARGIN_US < next_us + index * self._round_us:
                 return True
         return False
+
+    def _is_recovering(self, now_us: int) -> bool:
+        return self._has_restarted and now_us <= self._started_us + HOUR_US + _MARGIN_US
+
+    def _tokens(self, now_us: int) -> int:
+        """Return how many more messages of any kind every stretch of the last hour has room for."""
+        sent_us, tokens = self._sent_us, self.extras
+        if self._is_recovering(now_us):
+            tokens = (now_us - self._started_us) // self._refill_us - len(sent_us)
+        for count in range(1, len(sent_us) + 1):
+            age_us = max(0, now_us - sent_us[-count])
+            if age_us > HOUR_US + _MARGIN_US:
+                break
+            tokens = min(tokens, self.extras + age_us // self._refill_us - count)
+        return tokens
 
 
 class AirtimeBudget(Budget):

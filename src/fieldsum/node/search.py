@@ -8,7 +8,7 @@ since its neighbours are probably still searching.
 
 from typing import Final
 
-from fieldsum.node.budget import FEWEST_EXTRAS, OPTIONAL, SCHEDULED, scheduled_frames
+from fieldsum.node.budget import OPTIONAL, SCHEDULED
 from fieldsum.node.mac import ANY_FRAME, SEARCH, SOLICIT, Mac
 from fieldsum.protocol import frames
 from fieldsum.protocol.schedule import HOUR_US, LEAD_US, RENDEZVOUS, choice
@@ -53,7 +53,15 @@ class Search:
             mac.scan(RENDEZVOUS, mac.now_us, mac.now_us + round_us)
         mac.set_timer(mac.now_us + round_us, SEARCH)
 
-    def solicit(self) -> None:
+    def solicit_if_due(self, is_searching: bool) -> None:
+        """Keep to the budget's floor. With a clock, that is needed only after a change of schedule."""
+        mac = self._mac
+        if mac.budget.due_us(is_searching) <= mac.now_us + LEAD_US:
+            self._solicit()
+        soonest_us = mac.now_us + mac.schedule.reply_us
+        mac.set_timer(max(soonest_us, mac.budget.due_us(is_searching) - LEAD_US), SOLICIT)
+
+    def _solicit(self) -> None:
         """Ask for the time. The answer is signed with the nonce, so a recording is of no use."""
         mac, schedule = self._mac, self._mac.schedule
         at_us = mac.now_us + LEAD_US
@@ -62,8 +70,6 @@ class Search:
         mac.send_sealed(RENDEZVOUS, frame, at_us, SCHEDULED)
         half_us = (_ANSWERS + 1) * schedule.reply_us // 2
         mac.expect(ANY_FRAME, 0, 0, RENDEZVOUS, at_us + half_us, half_us)
-        period_us = (HOUR_US - schedule.control_us) // (scheduled_frames(schedule)[0] + FEWEST_EXTRAS)
-        mac.set_timer(mac.now_us + period_us, SOLICIT)
 
     def read_time(self, frame: bytes) -> int:
         """Return the network time at which an answer to the last solicitation started, or -1."""

@@ -59,6 +59,7 @@ class Sensor:
         mac, place = self.mac, self._place
         mac.now_us, self._place = now_us, None
         self._upkeep.read_thermometer()
+        mac.budget.start(now_us, not clock_is_set)
         if not clock_is_set:
             self._upkeep.note_restart()
             self._search.begin(False)
@@ -88,7 +89,7 @@ class Sensor:
             elif timer == radio.SEND_NACK:
                 self.children.send_nack(peer, attempt)
             elif timer == radio.SOLICIT:
-                self._search.solicit()
+                self._search.solicit_if_due(self.routing.state == states.SEARCHING)
             elif timer == radio.SEARCH:
                 self._upkeep.count_round(0)
                 self._search.listen()
@@ -134,6 +135,7 @@ class Sensor:
         self.routing.handle(states.TIME_FOUND)
         self._control.note_time_found(False)
         mac.set_timer(mac.now_us, radio.ROUND_START, mac.round)
+        mac.set_timer(mac.now_us, radio.SOLICIT)
 
     def _begin_round(self, round_: int) -> None:
         mac, routing, schedule = self.mac, self.routing, self.mac.schedule

@@ -55,8 +55,7 @@ class Upkeep:
         self._owes_report = False
 
     def note_restart(self) -> None:
-        """Count a restart, and assume the worst of what was sent before it."""
-        self._mac.budget.assume_spent(self._mac.now_us)
+        """Count a restart, and report it."""
         self._restarts, self._owes_report = self._restarts + 1, True
         self._save()
 
