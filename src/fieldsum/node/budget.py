@@ -136,6 +136,7 @@ class AirtimeBudget(Budget):
         self._allowed_us = DUTY_US * 9 // 10 // (HOUR_US // schedule.round_us + 2)
         self._round = -1
         self._used_us = 0
+        self._scheduled_us = 0
 
     def allows(self, now_us: int, reserve: int) -> bool:
         return True
@@ -143,9 +144,11 @@ class AirtimeBudget(Budget):
     def spend(self, at_us: int, round_: int, air_us: int, reserve: int) -> bool:
         """Share the hour equally between its rounds, so that a restart cannot overspend it."""
         if round_ != self._round:
-            self._round, self._used_us = round_, 0
+            # The acknowledgements come last in a round, so they are paid for in the next.
+            self._round, self._used_us, self._scheduled_us = round_, self._scheduled_us, 0
         allowed_us = self._allowed_us * (11 - reserve) // 12
         if reserve != SCHEDULED and self._used_us + air_us > allowed_us:
             return False
         self._used_us += air_us
+        self._scheduled_us += air_us if reserve == SCHEDULED else 0
         return True
