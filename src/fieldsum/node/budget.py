@@ -27,6 +27,8 @@ OPTIONAL: Final = 6
 FEWEST_EXTRAS: Final = 2
 _MARGIN_US: Final = 1_000_000
 """For the crystal's error. The floor and the cap both hold over an hour that is this much longer."""
+_SCHEDULED_TOKENS: Final = 2
+"""The last tokens are for the round's message and the beacon."""
 _RESTART_SHARE: Final = 6
 """One extra in so many is held back for a restart."""
 
@@ -77,7 +79,7 @@ class Budget:
         left, tokens = self.extras - len(spent_us), self._tokens(now_us)
         if self._is_recovering(now_us):
             return min(left, tokens)
-        return left if tokens > 1 else 0  # The last token is for the round's message.
+        return left if tokens > _SCHEDULED_TOKENS else 0
 
     def allows(self, now_us: int, reserve: int) -> bool:
         return 12 * self.left(now_us) > reserve * self.extras
