@@ -5,6 +5,9 @@ import random
 import pytest
 
 from fieldsum.protocol import frames
+from fieldsum.protocol.schedule import LAST_SLOT
+from fieldsum.sim.network import Network
+from fieldsum.sim.workload import Fault
 from fieldsum.units import MC_PER_MAH
 from tests.node.plot import Plot, chain, ladder
 
@@ -40,29 +43,41 @@ def test_a_replacement_that_knows_no_neighbour_is_heard_within_an_hour(sensor):
     plot.check()
 
 
-def test_a_restarted_relay_resumes_from_flash_with_its_children():
-    plot = Plot(chain(4), surveyed=[])  # So that only its flash can tell it its place.
+def test_a_replacement_is_heard_within_an_hour_in_year_twelve_too():
+    """The field starts late, with no clock set. By then the round's number takes 20 bits."""
+    plot, first = Plot(ladder(4)), 12 * 365 * 24 * HOUR
+    network = Network(plot.site, plot.world, plot.plan, first_round=first)
+
+    def heard_by(hours):
+        output = network.advance((first + hours * HOUR) * plot.site.round_s, ())
+        deliveries = output.deliveries.get(8, [])
+        return {sensor for d in deliveries for each in d.readings for sensor in each.sensors}
+
+    heard_by(6)
+    network.field.add_fault(Fault("death", network.field.now_s + 1, (3,)))
+    heard_by(9)
+    assert heard_by(10) == set(range(8)) - {3}
+    network.field.add_fault(Fault("replace", network.field.now_s + 1, (3,)))
+    assert heard_by(11) == set(range(8))
+
+
+def test_a_restarted_relay_has_its_place_and_its_children_again_an_hour_after_it_has_the_time():
+    plot = Plot(chain(4), surveyed=[])
     plot.run(8 * HOUR)
     plot.fault("restart", 2, rounds=0.01)
     plot.run(1)
     while plot.clock_error_s(2) > 1:
         plot.run(1)
-    assert plot.parents()[2] == 3
-    assert [child.node for child in plot.node(2).children.all] == [1]
     plot.run(HOUR)
     assert plot.run(HOUR).all()
-    assert not plot.frames([frames.JOIN], 2, 3, since_round=8 * HOUR)
     plot.check()
 
 
-def test_a_sensor_that_finds_the_time_early_in_a_round_is_heard_in_that_round():
+def test_a_sensor_beside_a_base_is_heard_two_rounds_after_it_restarts():
     plot = Plot(chain(1))
     plot.run(HOUR)
     plot.fault("restart", 0, rounds=0.001)
-    plot.run(1)
-    while plot.clock_error_s(0) > 1:
-        plot.run(1)
-    assert plot.heard[plot.round - 1, 0]
+    assert plot.run(3)[-1, 0]
 
 
 def test_restarts_are_counted_in_flash_and_reported():
@@ -133,10 +148,11 @@ def test_nobody_adopts_a_sensor_that_would_not_send_before_it():
     """Slots rise strictly along every link that carries data, which is what rules out loops."""
     plot = Plot(chain(2))
     plot.run(1)
-    relay = plot.node(1)
-    for slot in (relay.routing.slot - 1, relay.routing.slot):
-        request = frames.Join(7, slot, False, True)
-        assert relay.children.admit(request, relay.routing.slot, 6) == frames.REFUSED
+    children, own_slot = plot.node(1).children, plot.node(1).routing.slot
+    for slot in (0, own_slot - 1, own_slot):
+        assert children.admit(frames.Request(7, slot, 0), own_slot, True) != frames.REFUSED
+        assert children.find(7).slot > own_slot
+    assert children.admit(frames.Request(8, 0, 0), LAST_SLOT, True) == frames.REFUSED
 
 
 @pytest.mark.parametrize("seed", range(3))

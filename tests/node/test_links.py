@@ -2,8 +2,13 @@
 
 from dataclasses import replace
 
+import numpy as np
+import pytest
+
 from benchmarks.swarm.worlds import RADIO
+from fieldsum.node.helping import helper_hint
 from fieldsum.protocol import frames
+from fieldsum.protocol.keys import TAG_BYTES
 from tests.node.plot import Plot, chain, ladder
 
 
@@ -80,6 +85,40 @@ def test_a_helper_carries_a_branch_through_a_fade_that_lasts_the_whole_round():
     assert plot.run(2).all()
     assert plot.parents()[child] == parent
     assert {plot.times_delivered(12, sensor) for sensor in range(base)} == {1}
+
+
+def test_only_the_helpers_that_a_sensor_names_repeat_its_message():
+    """Eight sensors hear each other and the base, so more could help than are wanted."""
+    plot = Plot([(a, b) for b in range(9) for a in range(b)])
+    plot.run(18)
+    plot.is_lost = lambda sent, receiver: (sent.sender, receiver) == (0, 8)
+    assert plot.run(1).all()
+    [first, *_] = plot.frames([frames.DATA], 0, 8, since_round=18)
+    repeaters = {sent.sender for sent, _ in plot.received if sent.frame == first.frame} - {0}
+    named = frames.decode_beacon(plot.frames([frames.BEACON], 0, 1)[-1].frame[:-TAG_BYTES]).helpers
+    assert repeaters and {helper_hint(each, 0) for each in repeaters} <= set(named)
+    assert len(named) <= frames.MAX_HELPERS
+    assert plot.times_delivered(18, 0) == 1
+
+
+def test_a_dead_helper_is_replaced():
+    plot = Plot([(a, b) for b in range(9) for a in range(b)])
+    plot.run(18)
+    plot.fault("death", *plot.node(0).routing.helpers)
+    plot.run(24)
+    plot.is_lost = lambda sent, receiver: (sent.sender, receiver) == (0, 8)
+    assert plot.run(1)[0, 0]
+
+
+@pytest.mark.parametrize("round_s", [601, 900, 2500, 3600])
+def test_a_long_round_has_several_of_the_radio_and_one_reading(round_s):
+    plot = Plot(chain(3), site={"round_s": round_s})
+    assert plot.run(8).all()
+    assert {plot.times_delivered(r, sensor) for r in range(8) for sensor in range(3)} == {1}
+    assert [d.round for d in plot.deliveries if d.closes_round] == list(range(8))
+    starts_s = [sent.start_s for sent in plot.frames([frames.DATA], 0, 1)]
+    assert np.diff(starts_s).max() < 660
+    plot.check()
 
 
 def test_health_reports_reach_the_base_and_agree_with_the_meter():

@@ -1,5 +1,7 @@
 """The first tree and the provisioning, on sites of awkward shapes."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 from scipy.sparse import csr_array
@@ -12,6 +14,7 @@ from fieldsum.planner.provisioning import base_setup, provision
 from fieldsum.planner.tree import two_way_links
 from fieldsum.protocol.frames import MAX_CHILDREN
 from fieldsum.protocol.schedule import LAST_SLOT
+from fieldsum.site.model import SiteError
 from tests.planner.sites import SITES, planned
 
 every_site = pytest.mark.parametrize("name", SITES)
@@ -48,6 +51,11 @@ def test_both_ends_of_every_link_are_installed_with_the_same_story(name):
             assert members == sorted([child, *(m for each in below.children for m in each[2])])
             assert len(below.neighbours) <= MAX_NEIGHBOURS
         assert node in site.bases or len(listed) <= MAX_CHILDREN
+
+
+def test_a_round_that_is_too_short_for_the_radio_is_refused():
+    with pytest.raises(SiteError, match="rounds of 45 s are too short"):
+        make_plan(replace(planned("chain")[0], round_s=45))
 
 
 def test_a_plan_is_the_same_every_time_and_survives_the_store():

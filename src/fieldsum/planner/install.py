@@ -12,19 +12,39 @@ from fieldsum.planner.plan import NO_AREA, Plan
 from fieldsum.planner.provisioning import radio_settings
 from fieldsum.planner.quantiser import choose_cell_steps, choose_cuts, exact_channels
 from fieldsum.planner.tree import assign_slots, plan_tree, two_way_links
-from fieldsum.protocol.schedule import Schedule
+from fieldsum.protocol.hardware import DUTY_US
+from fieldsum.protocol.schedule import BASE_COPIES, HOUR_US, LAST_SLOT, Schedule
+from fieldsum.protocol.settings import Settings
 from fieldsum.query.model import Query
 from fieldsum.site import Site
 from fieldsum.site.history import SiteHistory
+from fieldsum.site.model import SiteError
+
+_WIDEST_GAP = LAST_SLOT // 8
+"""In slots, between a child and its parent. It leaves room for about five hops."""
+_BEACON_BYTES = 32
 
 
 def make_plan(site: Site, queries: Iterable[Query] = ()) -> Plan:
     """Plan from the site and from those queries that are saved at the start."""
     empty = Plan(zlib.crc32(site.name.encode()), (), (), np.zeros(0, np.int64), ())
     plan = extend(empty, site, [query for query in queries if query.from_round == 0])
-    schedule = Schedule(radio_settings(site, plan, b""))
+    settings = radio_settings(site, plan, b"")
+    schedule = Schedule(settings)
+    if not site.external.issuperset(site.sensors.tolist()):
+        _check_round(settings, schedule)
     parent = plan_tree(site, two_way_links(site), plan.seed)
     return replace(plan, first_parent=parent, first_slot=assign_slots(parent, site.bases, schedule))
+
+
+def _check_round(settings: Settings, schedule: Schedule) -> None:
+    """Refuse a round in which a base could not legally acknowledge, or a few hops would not fit."""
+    base_us = BASE_COPIES * schedule.spacing_us + settings.air_us(_BEACON_BYTES)
+    if base_us * HOUR_US > DUTY_US * settings.round_us or schedule.least_gap > _WIDEST_GAP:
+        raise SiteError(
+            f"rounds of {settings.round_us / 1e6:g} s are too short for this radio: "
+            "raise round_s, or lower radio.max_frame_bytes"
+        )
 
 
 def current_plan(plan: Plan, sites: SiteHistory) -> Plan:

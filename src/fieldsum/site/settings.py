@@ -31,7 +31,7 @@ _SITE_KEYS = ("name", "crs", "start", "round_s", "channels", "radio", "battery_m
 _LONGEST_FRAME_BYTES = _MOST_FREQUENCIES = _WORST_CLOCK_PPM = 65_535
 _MOST_STEPS = 2**32
 _SHORTEST_FRAME_BYTES = 32
-"""Room for any knock, and for any notice without a recipe."""
+"""Room for a beacon that names no helper."""
 
 
 class _Keys:
@@ -99,19 +99,7 @@ def parse_settings(document: Any, path: Path) -> dict[str, Any]:
     radio.allow_only(_RADIO_KEYS)
     if not channels.values:
         raise top.error("channels", "must name at least one channel")
-    round_s = top.above("round_s")
-    if round_s > HOUR_S:
-        raise top.error(
-            "round_s",
-            f"must be at most {HOUR_S:g}: in an hour without a round most sensors would be "
-            "silent, and the rest over three times the median. A query can still ask less often",
-        )
-    if HOUR_S / 2 < round_s < HOUR_S:
-        raise top.error(
-            "round_s",
-            f"cannot be between {HOUR_S / 2:g} and {HOUR_S:g}: some hours would hold one round and "
-            "some two, so the limit on messages would leave none for a sensor to join with",
-        )
+    round_s = top.above("round_s", most=int(HOUR_S))
     try:
         start = datetime.fromisoformat(top.text("start"))
     except ValueError:

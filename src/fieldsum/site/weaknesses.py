@@ -17,8 +17,6 @@ WORTH_NAMING = 5
 """A relay is named only if at least this many sensors depend on it."""
 CROWDED_RELAY = 400
 """Sensors to each relay of a ring, above which the relays' batteries set the network's life."""
-LONGEST_SOUND_ROUND_S = 900
-"""The limit on messages is by the hour, so long rounds leave few spare (journal/the-swarm.md)."""
 
 Ints = NDArray[np.int64]
 
@@ -55,7 +53,7 @@ class Connectivity:
 
     def weaknesses(self) -> list[Weakness]:
         """List what may go wrong, the fatal first."""
-        return [*self._of_routes(), *self._of_bridges(), *self._of_bases(), *self._of_rounds()]
+        return [*self._of_routes(), *self._of_bridges(), *self._of_bases()]
 
     def sole_dependants(self) -> Ints:
         """Count, for each node, the others that lose every route if it dies.
@@ -116,13 +114,6 @@ class Connectivity:
             == 1
         ):
             yield Weakness("If the base is lost, nothing is heard", "add a second", working)
-
-    def _of_rounds(self) -> Iterator[Weakness]:
-        if self._site.round_s > LONGEST_SOUND_ROUND_S:
-            yield Weakness(
-                "Rounds this long leave too few messages to mend routes, and to keep them even",
-                f"set round_s to {LONGEST_SOUND_ROUND_S} or less; a query can still ask less often",
-            )
 
 
 def _sensors(count: int) -> str:
