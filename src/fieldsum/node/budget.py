@@ -77,7 +77,7 @@ class Budget:
         while spent_us and spent_us[0] < now_us - HOUR_US - _MARGIN_US:
             spent_us.pop(0)
         left, tokens = self.extras - len(spent_us), self._tokens(now_us)
-        if self._is_recovering(now_us):
+        if self.is_recovering(now_us):
             return min(left, tokens)
         return left if tokens > _SCHEDULED_TOKENS else 0
 
@@ -114,13 +114,14 @@ class Budget:
                 return True
         return False
 
-    def _is_recovering(self, now_us: int) -> bool:
+    def is_recovering(self, now_us: int) -> bool:
+        """Return whether it restarted within the hour, and so has only a few tokens."""
         return self._has_restarted and now_us <= self._started_us + HOUR_US + _MARGIN_US
 
     def _tokens(self, now_us: int) -> int:
         """Return how many more messages of any kind every stretch of the last hour has room for."""
         sent_us, tokens = self._sent_us, self.extras
-        if self._is_recovering(now_us):
+        if self.is_recovering(now_us):
             tokens = (now_us - self._started_us) // self._refill_us - len(sent_us)
         for count in range(1, len(sent_us) + 1):
             age_us = max(0, now_us - sent_us[-count])

@@ -11,7 +11,7 @@ Nothing outside this class writes its fields. The others tell it what they have 
 from typing import Final
 
 from fieldsum.node import objective
-from fieldsum.node.budget import IMPORTANT, OPTIONAL, USEFUL
+from fieldsum.node.budget import ESSENTIAL, IMPORTANT, OPTIONAL, USEFUL
 from fieldsum.node.children import Children
 from fieldsum.node.link import first_frequency
 from fieldsum.node.mac import Mac
@@ -135,10 +135,11 @@ class Routing:
     def has_room(self, is_urgent: bool) -> bool:
         """Return whether it would accept another child."""
         mac, most = self._mac, _MOST_CHILDREN if is_urgent else USUAL_CHILDREN
+        reserve = ESSENTIAL if mac.budget.is_recovering(mac.now_us) else IMPORTANT
         return (
             self.state == ATTACHED
             and len(self._children.all) < most
-            and mac.budget.allows(mac.now_us, IMPORTANT if is_urgent else USEFUL)
+            and mac.budget.allows(mac.now_us, reserve if is_urgent else USEFUL)
         )
 
     def status(self) -> Status:
