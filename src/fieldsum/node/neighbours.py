@@ -188,6 +188,9 @@ class Neighbours:
     def close_round(self, kept: list[int]) -> None:
         """Count the beacons that did not come, and forget the neighbours that have gone."""
         for neighbour in [each for each in self.all.values() if each.is_due]:
+            if neighbour.is_base() and neighbour.is_gone():
+                neighbour.is_due = False  # It is kept: nobody else would tell of its return.
+                continue
             neighbour.note_missed()
             if neighbour.is_gone() and neighbour.node not in kept:
                 del self.all[neighbour.node]
