@@ -23,7 +23,7 @@ STORED = {
     "accounts": 1,
     "site": 1,
     # What `fieldsum install` works out from the site.
-    "plan": 2,
+    "plan": 3,
     # Raw data from the bases, in the store and in each base's journal.
     "deliveries": 2,
     # All that is in the streams which can be recomputed: checkpoints, snapshots and mail.

@@ -8,6 +8,7 @@ import asyncio
 import json
 import subprocess
 import tarfile
+import zlib
 from pathlib import Path
 
 import httpx
@@ -17,6 +18,7 @@ from fieldsum.client import Client
 from fieldsum.cluster import upgrade as upgrading
 from fieldsum.config import load_config, read_config, save_config
 from fieldsum.formats import FIRST, STORED, FormatError
+from fieldsum.planner.codec import decode_plan, encode_plan
 from fieldsum.ports import free_ports
 from fieldsum.station.journal import journal_path
 from fieldsum.store import Store
@@ -24,6 +26,7 @@ from fieldsum.store.backup import BackupError, back_up, restore_from
 from tests.cluster.system import TOKEN, System
 from tests.cluster.test_up import refusal
 from tests.command import FIELDSUM
+from tests.node.plot import Plot, chain
 from tests.store.running import PATIENCE_S, QUERY, running_store, until
 
 
@@ -126,6 +129,24 @@ async def test_a_running_store_is_upgraded_in_place_once_its_users_have_stopped(
         assert await engine.checkpoints.get("9") is None
         assert await engine.queries.all() == [QUERY]
     assert len(list(config.data.glob("backups/before-*/manifest.json"))) == 1
+
+
+async def test_a_plan_of_the_second_release_keeps_all_but_its_first_tree(config, store):
+    save_config(config, path := config.data / "fieldsum.toml")
+    plot = Plot(chain(3))
+    values = json.loads(zlib.decompress(encode_plan(plot.plan)))
+    second = {"version": 2, "slot_gap": 1, "first_slot": [3, 2, 1, 0], "cell_steps": [7]}
+    await store.site.install(plot.site)
+    await store.install_plan(zlib.compress(json.dumps(values | second).encode()))
+    await store.set_formats(STORED | {"plan": 2})
+    await upgrading.upgrade(path, None, print)
+    assert await store.formats() == STORED
+    plan = decode_plan(await store.plan())
+    kept = json.loads(zlib.decompress(encode_plan(plan)))
+    assert kept == values | {"cell_steps": [7], "first_parent": [], "first_slot": []}
+    plot = Plot(chain(3), plan=plan)
+    plot.run(18)
+    assert plot.run(6).all()
 
 
 @pytest.mark.parametrize("newer", [{"answers": STORED["answers"] + 1}, {"holograms": 1}])

@@ -11,6 +11,7 @@ from contextlib import suppress
 
 from fieldsum.cluster.install import install_planned
 from fieldsum.config import Config
+from fieldsum.formats import FIRST
 from fieldsum.planner.install import make_plan
 from fieldsum.site import load_site
 from fieldsum.store import ConflictError, Store
@@ -35,6 +36,9 @@ async def _install_site(store: Store, config: Config, version: int) -> None:
 
 
 async def _rebuild_plan(store: Store, config: Config, version: int) -> None:
+    """Version 2 is left as it is: it can still be read, and the history depends on its areas."""
+    if version > FIRST:
+        return
     queries = [query for query in await store.queries.all() if query.until_round is None]
     site = load_site(config.site)  # The store does not keep the survey.
     plan = await asyncio.to_thread(make_plan, site, queries)

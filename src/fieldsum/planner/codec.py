@@ -9,7 +9,9 @@ import numpy as np
 from fieldsum.errors import FieldsumError
 from fieldsum.planner.plan import Plan
 
-VERSION = 2
+VERSION = 3
+_OTHER_SLOTS = 2
+"""This version is still read, but for its first tree, whose slots were of another schedule."""
 
 
 def encode_plan(plan: Plan) -> bytes:
@@ -21,7 +23,9 @@ def encode_plan(plan: Plan) -> bytes:
 def decode_plan(data: bytes) -> Plan:
     try:
         values = json.loads(zlib.decompress(data))
-        if (version := values["version"]) != VERSION:
+        if (version := values["version"]) == _OTHER_SLOTS:
+            values["first_parent"] = values["first_slot"] = []
+        elif version != VERSION:
             raise FieldsumError(f"the stored plan has format {version}, and not {VERSION}")
         return Plan(
             seed=values["seed"],
