@@ -188,7 +188,7 @@ class Neighbours:
     def close_round(self, kept: list[int]) -> None:
         """Count the beacons that did not come, and forget the neighbours that have gone."""
         for neighbour in [each for each in self.all.values() if each.is_due]:
-            if neighbour.is_base() and neighbour.is_gone():
+            if neighbour.is_base() and neighbour.misses == _GONE_MISSES - 1:
                 neighbour.is_due = False  # It is kept: nobody else would tell of its return.
                 continue
             neighbour.note_missed()
