@@ -62,6 +62,7 @@ class Study:
         for sensor in range(self.count):
             self.radios[sensor].is_watched = True
         self._parents, self._up = {}, None
+        self._ever_owed = np.zeros(self.count, bool)
 
     def sensors(self):
         return {n: r.node for n, r in self.radios.items() if r.node is not None and not r.is_base}
@@ -86,6 +87,7 @@ class Study:
         }
         owed = set(self._reachable(round_).tolist())
         causes = {}
+        self._ever_owed[list(owed)] |= round_ >= self.since
         self.losses.append(Counter(self._cause(n, parents, causes) for n in owed - heard))
         (log,) = self.network.advance((round_ + 1) * site.round_s, ()).logs
         self.charges.append(log.charge_mc(site))
@@ -127,7 +129,8 @@ class Study:
                 charges[np.ix_((since >= 0) & (since < RECOVERY_ROUNDS), fault.nodes)] = np.nan
         sensors = self.sensors()
         charge = np.nanmean(charges, 0) * np.isin(np.arange(self.count), list(sensors))
-        order = np.argsort(-charge)[: len(sensors)]
+        charge *= self._ever_owed
+        order = np.argsort(-charge)[: np.count_nonzero(charge)]
         years = self.site.battery_mah * MC_PER_MAH / charge[order] * self.site.round_s / YEAR_S
         figures = {
             "heard": np.average(table.heard, weights=table.owed),

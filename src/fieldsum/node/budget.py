@@ -22,9 +22,9 @@ IMPORTANT: Final = 2
 USEFUL: Final = 4
 OPTIONAL: Final = 6
 
-FEWEST_EXTRAS: Final = 2
+FEWEST_EXTRAS: Final = 4
 _MARGIN_US: Final = 1_000_000
-_RESTART_SHARE: Final = 6
+_RESTART_SHARE: Final = 8
 """One extra in so many is held back for a restart."""
 
 

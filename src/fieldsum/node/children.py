@@ -20,7 +20,7 @@ from fieldsum.protocol.schedule import LAST_SLOT, LEAD_US, NACKS, POSITIONS
 
 _NACKS_AFTER_MISSES: Final = (NACKS, 4, 2, 1, 0, 1)
 """By the rounds for which a child has been silent. After the last it is forgotten."""
-_UNLIST_AFTER_MISSES: Final = 3
+_UNLIST_AFTER_MISSES: Final = 4
 _NEW_CHILD_ERROR_US: Final = 4_000
 
 if TYPE_CHECKING:
@@ -188,6 +188,9 @@ class Children:
             return
         child.misses = 0
         message = child.take(mac, window, started_us, frame)
+        if frames.decode_fragment(frame)[0] == 0:
+            header = frames.read_header(BitReader(frame[1:]), mac.round)
+            child.next_slot, child.next_frequency = header.next_slot, header.next_frequency
         if message is None:
             return
         child.fragments, reader = {}, BitReader(message)
@@ -195,7 +198,6 @@ class Children:
         if header.parent_hint != frames.parent_hint(mac.node, mac.round):
             self.drop(child.node)
             return
-        child.next_slot, child.next_frequency = header.next_slot, header.next_frequency
         if header.route is not None and not header.route.exists():
             child.is_listed = False
             self._stop_asking(child.node)

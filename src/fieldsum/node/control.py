@@ -37,12 +37,20 @@ _SAMPLED_BEACONS: Final = 7
 """The neighbours' beacons that an idle sensor listens to in three rounds, beside those it must."""
 _ALERT_ROUNDS: Final = 2 * BEACON_ROUNDS
 _RECRUITING_LOAD: Final = 8
+_DOUBT_GUARD_US: Final = 15_000
+_MOST_DOUBLINGS: Final = 5
+_WIDE_GUARD_US: Final = 25_000
+_EAGER_LISTEN_US: Final = 5_000_000
+_FORMING_LISTEN_US: Final = 60_000_000
+_FORMING_ROUNDS: Final = 36
+_MOST_REACH: Final = 2
+_LOAD_PER_REACH: Final = 100
 _EAGER_ROUNDS: Final = 12
 _EAGER_NEIGHBOURS: Final = 18
 """A sensor that is newly detached listens for invitations from so many, for so long."""
-_PATIENT_LISTEN_US: Final = 1_500_000
+_PATIENT_LISTEN_US: Final = 1_000_000
 """Later it spends this in a round on invitations, and the next on scanning."""
-_PATIENT_SCAN_US: Final = 2_000_000
+_PATIENT_SCAN_US: Final = 1_000_000
 _GOSSIP_ODDS: Final = 2
 _JOINS_A_ROUND: Final = 2
 _CANDIDATES: Final = 4
@@ -80,7 +88,9 @@ class Control:
         self._verdicts: list[tuple[int, int]] = []
         self._answer_us = 0
         self._awaited: Neighbour | None = None
-        self._inviters: list[int] = []
+        self._reaches: dict[int, int] = {}
+        """Of each neighbour that has sent an invitation in this step."""
+        self._reach = 0
         self._told_hops = 0
         """The depth at which the children listen for its update."""
 
@@ -100,7 +110,7 @@ class Control:
         elif timer == radio.JOINS_OVER:
             self.begin_beacons()
         elif timer == radio.CHOOSE_INVITER:
-            self.choose_inviter()
+            self.choose_inviter(detail)
         elif timer == radio.SEND_UPDATE:
             self.send_update(detail)
         else:
@@ -108,7 +118,7 @@ class Control:
 
     def begin_round(self) -> None:
         mac, routing, schedule = self._mac, self._routing, self._mac.schedule
-        self._asked, self._inviters, self._verdicts = [], [], []
+        self._asked, self._reaches, self._verdicts, self._reach = [], {}, [], _MOST_REACH
         self._told_hops = routing.route.hops
         if routing.has_route():
             cells = JOIN_CELLS if self._neighbours.any(False) else 1
@@ -131,7 +141,7 @@ class Control:
         self._listen_for_beacons()
         if routing.parent is not None:
             self._listen_for_update(routing.parent, UPDATE_COPIES)
-        if routing.state == DETACHED and not self._scans_left:
+        if routing.state == DETACHED:
             self.listen_for_invitations()
 
     def end(self) -> None:
@@ -139,7 +149,7 @@ class Control:
         routing, parent = self._routing, self._routing.parent
         if parent is not None and parent.is_due and routing.misses and routing.has_route():
             routing.note_silence()
-        self._neighbours.close_round(self._kept())
+        self._neighbours.close_round(self._kept(), routing.has_route())
 
     # Joining.
 
@@ -162,15 +172,15 @@ class Control:
             if is_planned:
                 return
 
-    def choose_inviter(self) -> None:
-        """Plan a join request to the best of those that have sent an invitation in this step."""
-        mac, inviters, self._inviters = self._mac, self._inviters, []
-        for each in self._routing.candidates() if self._routing.state == DETACHED else []:
-            if each.node in inviters and each.status is not None:
-                first_us = mac.schedule.invited_us(each.node, each.status.route.hops, mac.round)
-                cell = choice(mac.node + each.node, mac.round, _CELL, INVITED_CELLS)
-                self._plan_join(each, first_us, cell, INVITED_CELLS)
-                return
+    def choose_inviter(self, step: int) -> None:
+        """Plan a join request to one of those that have sent an invitation in this step."""
+        mac, reaches, self._reaches = self._mac, self._reaches, {}
+        inviter = self._routing.choose_inviter(list(reaches))
+        if inviter is not None:
+            self._reach = reaches[inviter.node] - 1
+            cell = choice(mac.node, mac.round, _CELL + step, INVITED_CELLS)
+            first_us = mac.schedule.invited_us(inviter.node, step, mac.round)
+            self._plan_join(inviter, first_us, cell, INVITED_CELLS)
 
     def _plan_join(self, neighbour: Neighbour, first_us: int, cell: int, cells: int) -> bool:
         mac = self._mac
@@ -240,7 +250,7 @@ class Control:
         self._answer_us = first_us + answer_delay_us(mac, cells)
 
     def _join_guard_us(self) -> int:
-        return _JOIN_GUARD_US + 2 * self._mac.clock.uncertainty_us(self._mac.now_us)
+        return _JOIN_GUARD_US + self._mac.clock.uncertainty_us(self._mac.now_us)
 
     # Helpers.
 
@@ -310,19 +320,25 @@ class Control:
         from_us = mac.clock.local_us(schedule.step_us(0, mac.round))
         span_us = schedule.control_us - schedule.joins_us
         needed = self._kept()
-        sampled = len(table)
+        sampled = len(table) if routing.has_route() else _SAMPLED_BEACONS
         if self._scans_left or not routing.has_route():
             self._alert_until_round = mac.round + _ALERT_ROUNDS
-        if routing.state == ATTACHED and mac.round >= self._alert_until_round:
+        if routing.state == ATTACHED and mac.round >= self._alert_until_round and not routing.is_overloaded():
             sampled = _SAMPLED_BEACONS * _LOAD_PER_BUSY * 2 // (_LOAD_PER_BUSY * 2 + routing.load())
+        left_us = self._listening_budget_us()
         for each in table.values():
             if has_beacon(each.node, mac.round) or each.is_base():
                 draw = choice(each.node + mac.node, mac.round, _SAMPLE, len(table))
                 is_drawn = draw < sampled
                 each.is_due = is_drawn or each.node in needed or each.status is None
+                guard_us = each.guard_us(mac)
+                if not routing.has_route():  # Its clock may be further out than it believes.
+                    guard_us += _DOUBT_GUARD_US << min(each.misses, _MOST_DOUBLINGS) if each.misses else 0
+                    each.is_due = 2 * guard_us < left_us and (each.misses < _MOST_DOUBLINGS or is_drawn)
+                    left_us -= 2 * guard_us if each.is_due else 0
                 if each.is_due:
                     at_us = mac.clock.local_us(schedule.beacon_us(each.node, mac.round))
-                    mac.expect(ANY_FRAME, 0, 0, frequency, at_us, each.guard_us(mac))
+                    mac.expect(ANY_FRAME, 0, 0, frequency, at_us, guard_us)
         if self._scans_left:
             self._scans_left -= 1
             mac.scan(frequency, from_us, from_us + span_us)
@@ -338,51 +354,68 @@ class Control:
         if routing.load() > _URGENT_FEEDBACK_LOAD and self._aggregator.feedback_is_urgent():
             routing.note_news()
         mac.cancel_timer(radio.SEND_UPDATE)
-        if routing.news:
-            hops = routing.route.hops if routing.is_inviting else self._told_hops
+        if routing.news or self._invited_hops():
+            hops = routing.route.hops if self._invited_hops() else self._told_hops
             at_us = mac.clock.local_us(mac.schedule.update_us(mac.node, hops, mac.round)) - LEAD_US
             if at_us >= mac.now_us:
                 mac.set_timer(at_us, radio.SEND_UPDATE, 0, hops)
 
+    def _invited_hops(self) -> int:
+        """Return how many hops of joins it would invite now: the fewer, the heavier its branch."""
+        routing = self._routing
+        if not (routing.is_inviting and routing.has_room(True) and self._neighbours.any(False)):
+            return 0
+        return min(self._reach, max(1, _MOST_REACH - routing.route.peak // _LOAD_PER_REACH))
+
     def send_update(self, hops: int) -> None:
         mac, routing, schedule = self._mac, self._routing, self._mac.schedule
-        is_inviting = routing.is_inviting and routing.has_room(True)
-        copies = routing.news if self._children.all or routing.has_route() else 0
-        body = self.status().encode(frames.INVITATION if is_inviting else frames.UPDATE, mac.round)
+        is_inviting = self._invited_hops() > 0
+        copies = UPDATE_COPIES if is_inviting else routing.news if self._children.all or routing.has_route() else 0
+        body = self.status().encode(frames.UPDATE, mac.round)
+        if is_inviting:
+            body = frames.encode_invitation(self.status(), mac.round, self._invited_hops())
         for copy in range(copies):
             frequency = schedule.control_frequency(mac.node, mac.round, copy)
+            if is_inviting and copy:
+                frequency = schedule.beacon_frequency(mac.round)
             at_us = mac.now_us + LEAD_US + copy * schedule.reply_us
-            mac.send(frequency, frames.UPDATE, body, at_us, IMPORTANT if copy else ESSENTIAL)
+            mac.send(frequency, frames.UPDATE, body, at_us, USEFUL if copy else IMPORTANT)
         if is_inviting:
             first_us = schedule.invited_us(mac.node, hops, mac.round)
             self._listen_for_joins(first_us, INVITED_CELLS, INVITED_CELLS)
-        routing.note_told(True)
+        routing.note_told(True, is_inviting)
 
-    def note_invitation(self, neighbour: Neighbour, hops: int) -> None:
+    def note_invitation(self, node: int, step: int, reach: int) -> None:
         mac = self._mac
         if self._routing.state == DETACHED:
-            if not self._inviters:
-                at_us = mac.clock.local_us(mac.schedule.choosing_us(hops, mac.round))
-                mac.set_timer(at_us, radio.CHOOSE_INVITER)
-            self._inviters.append(neighbour.node)
+            if not self._reaches:
+                at_us = mac.clock.local_us(mac.schedule.choosing_us(step, mac.round))
+                mac.set_timer(at_us, radio.CHOOSE_INVITER, 0, step)
+            self._reaches[node] = reach
 
     def listen_for_invitations(self) -> None:
-        """Listen in every step to as many good neighbours as the battery allows."""
-        mac, routing, steps = self._mac, self._routing, self._mac.schedule.steps
-        is_eager = mac.round <= routing.changed_round + _EAGER_ROUNDS
-        left_us = mac.schedule.round_us if is_eager else _PATIENT_LISTEN_US
-        good = self._neighbours.good()
-        draws = [(choice(each.node, mac.round, _SAMPLE, 256), each.node) for each in good]
-        for _, node in sorted(draws)[:_EAGER_NEIGHBOURS]:
-            each = self._neighbours.all[node]
-            guard_us = each.guard_us(mac)
-            left_us -= steps * (2 * guard_us + _JOIN_GUARD_US)
-            if left_us < 0:
-                break
-            at_us = mac.clock.local_us(mac.schedule.update_us(node, 0, mac.round))
-            step_us = mac.schedule.step_us(1, 0) - mac.schedule.step_us(0, 0)
-            frequency = mac.schedule.control_frequency(node, mac.round)
-            mac.expect(radio.UPDATE, node, 0, frequency, at_us, guard_us, steps, step_us)
+        """Listen in every step to as many good neighbours as the battery allows.
+
+        Wide windows would block each other, so those wait for the second copy of an invitation,
+        which is on the one frequency of the round's beacons.
+        """
+        mac, schedule = self._mac, self._mac.schedule
+        left_us, guard_us = self._listening_budget_us(), self._join_guard_us()
+        copy = 1 if guard_us > _WIDE_GUARD_US else 0
+        step_us = schedule.step_us(1, 0) - schedule.step_us(0, 0)
+        draws = [(choice(each.node, mac.round, _SAMPLE, 256), each.node) for each in self._neighbours.good()]
+        for _, node in sorted(draws)[: min(_EAGER_NEIGHBOURS, left_us // (2 * guard_us * schedule.steps))]:
+            at_us = mac.clock.local_us(schedule.update_us(node, 0, mac.round, copy))
+            frequency = schedule.control_frequency(node, mac.round)
+            frequency = schedule.beacon_frequency(mac.round) if copy else frequency
+            mac.expect(radio.UPDATE, node, copy, frequency, at_us, guard_us, schedule.steps, step_us)
+
+    def _listening_budget_us(self) -> int:
+        waited = self._mac.round - self._routing.changed_round
+        if self._is_forming and not self._mac.clock.is_calibrated and waited < _FORMING_ROUNDS:
+            return _FORMING_LISTEN_US
+        is_eager = waited <= _EAGER_ROUNDS
+        return _EAGER_LISTEN_US if is_eager else _PATIENT_LISTEN_US
 
     def _listen_for_update(self, parent: Neighbour, copies: int) -> None:
         mac, schedule = self._mac, self._mac.schedule

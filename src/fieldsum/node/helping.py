@@ -7,7 +7,7 @@ beacon. A helper confirms its wards in its own.
 from typing import Final
 
 from fieldsum.node import link
-from fieldsum.node.budget import IMPORTANT, USEFUL
+from fieldsum.node.budget import IMPORTANT, OPTIONAL, USEFUL
 from fieldsum.node.link import Inbound
 from fieldsum.node.mac import NACK_FOR_WARD, WARD_DATA, Mac, Window
 from fieldsum.protocol import frames
@@ -100,14 +100,14 @@ class Helping:
                 NEVER_US,
             )
 
-    def answer(self, window: Window, started_us: int, flags: int, held: int) -> None:
+    def answer(self, window: Window, started_us: int, flags: int, held: int, own_weight: int) -> None:
         """Repeat the fragments that it is this helper's turn to."""
         mac, ward, schedule = self._mac, self.wards.get(window.peer), self._mac.schedule
         if ward is None or flags:
             mac.close_windows(NACK_FOR_WARD, window.peer)
             return
         missing = [index for index in range(ward.count) if not held >> index & 1]
-        reserve = IMPORTANT if ward.weight >= _HEAVY_WEIGHT else USEFUL
+        reserve = IMPORTANT if ward.weight >= 2 * own_weight else OPTIONAL if own_weight > _HEAVY_WEIGHT else USEFUL
         for position, index in link.turns(ward.seat, ward.seats, window.attempt, missing):
             at_us = started_us + schedule.reply_us + position * schedule.spacing_us
             frame = ward.fragments.get(index)

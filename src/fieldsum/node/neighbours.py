@@ -76,6 +76,9 @@ class Neighbour(Peer):
     def is_base(self) -> bool:
         return self.status is not None and self.status.route.hops == 0
 
+    def route_to(self, base: int) -> bool:
+        return self.status is not None and self.status.route.base == base
+
     def assume(self, percent: int) -> None:
         """Start from a survey's figure for both directions."""
         prr = percent * ONE // 100
@@ -95,8 +98,10 @@ class Neighbour(Peer):
         self.is_recruited = is_confirmed
         self.recruits = max(0, self.recruits - 1) if is_confirmed else self.recruits
 
-    def note_missed(self) -> None:
-        self._sample(False)
+    def note_missed(self, is_fair: bool) -> None:
+        """Count a beacon that did not come. That is no fair sample if the clock may be to blame."""
+        if is_fair:
+            self._sample(False)
         self.misses, self.is_due = self.misses + 1, False
 
     def note_sent(self, is_heard: bool) -> None:
@@ -185,11 +190,11 @@ class Neighbours:
         self.all[node] = Neighbour(node, error_us)
         return self.all[node]
 
-    def close_round(self, kept: list[int]) -> None:
+    def close_round(self, kept: list[int], has_route: bool) -> None:
         """Count the beacons that did not come, and forget the neighbours that have gone."""
         for neighbour in [each for each in self.all.values() if each.is_due]:
-            neighbour.note_missed()
-            if neighbour.is_gone() and neighbour.node not in kept:
+            neighbour.note_missed(has_route or not neighbour.misses)
+            if has_route and neighbour.is_gone() and neighbour.node not in kept:
                 del self.all[neighbour.node]
 
     def any(self, has_route: bool) -> bool:

@@ -1,12 +1,15 @@
 """The objective function: what a route costs, and which neighbours make the best helpers.
 
-A cost is what one more reading on a path costs the network, and `HOP` is that of one good link.
-A path's cost has two parts: its links, for the readings that they lose, and its relays, for the
-batteries that they drain. A relay's price is the square of its **weight**, which counts the sensors
-below it and its children. So load leaves the heaviest relays first, even by a longer way.
+A cost is what one more reading on a path costs the network, and `HOP` is that of one good link. It
+has three parts:
 
-A sensor compares routes as they would be after its own subtree had moved. Without that, subtrees
-would rush to whichever relay was lightest. journal/choosing-a-parent.md has the measurements.
+- the path's links, for the readings that they lose;
+- the **price** of its branch. Every relay that sums must send as many sums as its root, so it is
+  the root's load that drains them all. The price rises as its square;
+- the parent's cost of listening to one more child, which the whole subtree shares.
+
+A sensor compares prices as they would be after its own subtree had moved. Without that, subtrees
+would rush to whichever root was lightest. journal/choosing-a-parent.md has the measurements.
 """
 
 from typing import Final
@@ -15,38 +18,40 @@ from fieldsum.node.neighbours import Neighbour
 from fieldsum.protocol.frames import MAX_BUSY, MAX_HELPERS, Status
 
 HOP: Final = 16
+FREE_LOAD: Final = 40
+HOP_LOAD: Final = 40
+"""A branch costs nothing up to the first load, and one more hop if it is heavier by the second."""
 CHILD_WEIGHT: Final = 25
 """Listening for one child, and NACKing it, drains a relay as much as so many sensors' sums."""
-FREE_WEIGHT: Final = 70
-HOP_WEIGHT: Final = 50
-"""A relay costs nothing up to the first weight, and one more hop if it is heavier by the second."""
+FREE_WEIGHT: Final = 50
+_MOST_FEE: Final = 12 * HOP
 SOUND_PRR: Final = 180
 """Above this, in 256ths, a link is as good as its measurement can show."""
 LOSS_SCALE: Final = 28
 """A link that falls this far short of sound costs one more hop, and twice as far, four."""
-_UNHELPED_HOPS: Final = (8, 3, 1)
+_UNHELPED_HOPS: Final = (12, 5, 2, 1)
 """What a link costs for the fades that it cannot get round, by its number of helpers."""
 _HELPER_LOADS: Final = (0, 0, 0, 4)
 """The load from which a sensor asks for a first, second, third and fourth helper."""
 _BUSY_PENALTY: Final = 3
-_MOST_RECRUITS: Final = 3
-_LOYALTY: Final = 70
+_LOYALTY: Final = 40
 """With `_BUSY_PENALTY`, in 256ths of a helper's PRR: how much better another must be."""
-_SHARED_PATH: Final = 3
-"""Within one root's branch, about one part in so many of a path is changed by a move."""
+_MOST_RECRUITS: Final = 3
 
 
 def weight(load: int, children: int) -> int:
+    """Return how hard a relay works, in sensors."""
     return load + CHILD_WEIGHT * children
 
 
-def excess(weight_: int) -> int:
-    return max(0, weight_ - FREE_WEIGHT)
+def price(root_load: int) -> int:
+    excess = max(0, root_load - FREE_LOAD)
+    return HOP * excess * excess // (HOP_LOAD * HOP_LOAD)
 
 
-def price(weight_: int) -> int:
-    """Return what a relay of this weight adds to the cost of a path."""
-    return HOP * excess(weight_) * excess(weight_) // (HOP_WEIGHT * HOP_WEIGHT)
+def child_fee(weight_: int) -> int:
+    """Return what a child costs a relay that has this weight without it."""
+    return min(_MOST_FEE, HOP * max(0, weight_ - FREE_WEIGHT) // (CHILD_WEIGHT // 2))
 
 
 def link_cost(prr: int, helpers: int) -> int:
@@ -55,18 +60,15 @@ def link_cost(prr: int, helpers: int) -> int:
     return HOP * (1 + unhelped) + HOP * shortfall * shortfall // (LOSS_SCALE * LOSS_SCALE)
 
 
-def path_cost(status: Status, load: int, is_on_it: bool, is_same_root: bool) -> int:
-    """Return the mean cost of each of a subtree's readings, from this parent to its base.
+def path_cost(status: Status, load: int, is_parent: bool, is_same_root: bool) -> int:
+    """Return the mean cost of each of a subtree's readings, from a parent to its base.
 
-    `is_on_it` says that the parent's figures already count the subtree.
+    The figures of its present parent and root already count the subtree.
     """
-    route, sign = status.route, -1 if is_on_it else 1
-    if route.hops == 0:
-        return route.cost
-    change = sign * load * route.slope + route.hops * load * excess(load + FREE_WEIGHT // 2) // 3
-    change = HOP * change // (HOP_WEIGHT * HOP_WEIGHT * (_SHARED_PATH if is_same_root else 1))
-    listening = price(max(0, status.weight + sign * (load + CHILD_WEIGHT) // 2))
-    return max(0, route.cost + change) + listening * CHILD_WEIGHT // load
+    route = status.route
+    others = route.peak - load if is_same_root else route.peak
+    fee = child_fee(status.weight - (load + CHILD_WEIGHT if is_parent else 0)) if route.hops else 0
+    return route.cost + price(max(0, others) + load // 2) + fee // load
 
 
 def possible_helpers(good: list[Neighbour], parent: Neighbour, bits: list[int]) -> list[Neighbour]:

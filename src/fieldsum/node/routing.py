@@ -19,7 +19,7 @@ from fieldsum.node.neighbours import ONE, Frequencies, Neighbour, Neighbours
 from fieldsum.node.objective import HOP
 from fieldsum.protocol import frames
 from fieldsum.protocol.frames import MAX_AGE, MAX_HOPS, NO_ROUTE, Route, Status
-from fieldsum.protocol.schedule import LAST_SLOT, UPDATE_COPIES, choice, has_beacon, hint
+from fieldsum.protocol.schedule import BEACON_ROUNDS, LAST_SLOT, UPDATE_COPIES, choice, has_beacon, hint
 from fieldsum.protocol.settings import Place
 
 # States.
@@ -51,19 +51,25 @@ TRANSITIONS: Final = {
 # What to do after so many frames in a row that should have come from the parent, and did not.
 _ASK_FOR_ACK: Final = 2
 _PROBE: Final = 3
-_LEAVE: Final = 5
-_GIVE_UP: Final = 8
+_LEAVE: Final = 6
+_GIVE_UP: Final = 10
+_MOST_UNHEARD: Final = 4
 
 USUAL_CHILDREN: Final = 3
 _MOST_CHILDREN: Final = 4
 _BACKOFF_ROUNDS: Final = 5
 _SHUNNED_ROUNDS: Final = 12
-_SETTLING_ROUNDS: Final = 6
+_SETTLING_ROUNDS: Final = 5
 """After a move, the costs that it changed take about this long to come back to the sensor."""
 _LEAST_GAIN: Final = HOP * 3 // 2
-_LEAST_GAIN_PERCENT: Final = 12
+_LEAST_GAIN_PERCENT: Final = 8
 _MOST_MOVES_PERCENT: Final = 60
 _SCATTER: Final = 2 * HOP
+_OVERLOADED_PEAK: Final = 200
+_WAVE_ROUNDS: Final = 3
+_STAGGER_ROUNDS: Final = 1
+_FIRST_PEAK: Final = 120
+_PEAK_STEP: Final = 6
 _PUSH_COST: Final = 2 * HOP
 _PUSH_ROUNDS: Final = 2
 _WISH_ROUNDS: Final = 18
@@ -74,7 +80,7 @@ _OTHER_BASE_COST: Final = 2 * HOP
 """Another base must first be sent whole values."""
 _FIRST_LINK_COST: Final = 3 * HOP
 """The worst link that a detached sensor takes at once. Each round of waiting doubles it."""
-_NEWS_PERCENT: Final = 30
+_NEWS_PERCENT: Final = 20
 _NEWS_LOAD: Final = 8
 """A lighter relay's children can wait for its next message to learn that the cost has changed."""
 _COPIED_LOAD: Final = 4
@@ -96,6 +102,12 @@ class Routing:
         self.route = Route(NO_ROUTE, 0, MAX_HOPS, 0, 0, -MAX_AGE)
         """With no route, its base and round say which routes are too old to be trusted."""
         self.misses = 0
+        self.watched = -1
+        """A neighbour that may be a better parent, but whose news is old."""
+        self._unheard = 0
+        """Its messages in a row that the parent has said that it lacks."""
+        self.first_reading_round = 0
+        """A base that lacks a district's history needs whole values, and those take turns."""
         self.changed_round = 0
         """When it last gained, lost or changed its route."""
         self.news = 0
@@ -106,7 +118,7 @@ class Routing:
         self._neighbours = neighbours
         self._children = children
         self._link_cost = HOP
-        self._told_cost = 0
+        self._told_peak = 0
         self._frequencies = Frequencies(mac.settings.frequencies)
         self._wished_slot = 0
         self._wished_until_round = 0
@@ -121,7 +133,8 @@ class Routing:
         self.state = TRANSITIONS.get((self.state, event), self.state)
         if self.has_route() != had_route or event == TIME_FOUND:
             self.changed_round, self.is_inviting = self._mac.round, self.has_route()
-            self._announce()
+            if self._children.all:
+                self._announce()
         if had_route and not self.has_route():
             self.route.cost, self.next_slot = NO_ROUTE, 0
             self._children.unlist()
@@ -151,7 +164,7 @@ class Routing:
 
     def kept(self) -> list[int]:
         """Return the neighbours that must stay in the table."""
-        nodes = [child.node for child in self._children.all] + self.helpers
+        nodes = [child.node for child in self._children.all] + self.helpers + [self.watched]
         return nodes + [self.parent.node] if self.parent else nodes  # noqa: RUF005
 
     # What it has heard.
@@ -171,12 +184,14 @@ class Routing:
         self.slot = place.slot
         self._children.restore(place.children)
         self.handle(ROUTE_CONFIRMED)
-        self.changed_round, self.news, self.is_inviting = _SETTLING_ROUNDS, 0, False
+        self.changed_round, self.news, self.is_inviting = self._mac.round + _SETTLING_ROUNDS, 0, False
         self._update_route()
 
     def adopt(self, parent: Neighbour, asked_slot: int) -> None:
         """Take the parent that has just accepted a join request for this slot."""
         mac, old = self._mac, self.parent
+        if not (self.has_route() or parent.route_to(self.route.base)) and self._neighbours.any(False):
+            self.first_reading_round = mac.round + choice(mac.node, mac.round, _MOVE, _STAGGER_ROUNDS)
         if parent is not old:
             if old is not None and self.state == PROBING:
                 old.shunned_until_round = mac.round + _SHUNNED_ROUNDS
@@ -185,7 +200,9 @@ class Routing:
             self._children.drop(parent.node)
             self.note_news()
         self._move_to(mac.schedule.slot_under(mac.node, asked_slot, parent.slot))
+        unheard = self._unheard if parent is old else 0
         self.note_acknowledged()
+        self._unheard = unheard
         self.follow_parent()
         self.choose_helpers()
 
@@ -208,15 +225,13 @@ class Routing:
             if not self.has_route():
                 self.note_acknowledged()
             self._update_route()
-            change = abs(self.route.cost - self._told_cost)
-            if (
-                100 * change > _NEWS_PERCENT * (self._told_cost + 4 * HOP)
-                and self.load() >= _NEWS_LOAD
-            ):
+            change = abs(self.route.peak - self._told_peak)
+            is_large = 100 * change > _NEWS_PERCENT * (self._told_peak + objective.FREE_LOAD)
+            if is_large and self.load() >= _NEWS_LOAD and mac.budget.allows(mac.now_us, OPTIONAL):
                 self.note_news()
 
     def note_acknowledged(self) -> None:
-        self.misses = 0
+        self.misses, self._unheard = 0, 0
         self.handle(ROUTE_CONFIRMED)
 
     def note_silence(self, frames_: int = 1) -> None:
@@ -227,15 +242,19 @@ class Routing:
 
     def note_outcome(self, outcome: int) -> None:
         """Take what the parent has said of this round's message."""
-        if outcome == frames.NOT_A_CHILD:  # As after it has restarted.
-            self.note_silence(max(1, _PROBE - self.misses))
-        elif outcome == frames.MISSED:
-            self.note_silence()
+        if outcome in (frames.MISSED, frames.NOT_A_CHILD):
+            # A parent that is there is worth more patience than one that may be dead.
+            self._unheard, self.misses = self._unheard + 1, 0
+            is_disowned = outcome == frames.NOT_A_CHILD
+            self.note_silence(_LEAVE if self._unheard >= _MOST_UNHEARD else _PROBE if is_disowned or self._unheard > 1 else 0)
         else:
             self.note_acknowledged()
         if self.parent is not None and outcome <= frames.MISSED:
             self.parent.note_sent(outcome == frames.HEARD)
+        if outcome <= frames.REPAIRED:
             self._frequencies.note(self.frequency, outcome == frames.HEARD)
+        else:
+            self.next_slot = 0
 
     def note_news(self) -> None:
         """Record that the children, if there are any, should not wait for the next message."""
@@ -260,19 +279,24 @@ class Routing:
         else:
             neighbour.shunned_until_round = self._mac.round + _BACKOFF_ROUNDS
 
-    def note_told(self, is_update: bool) -> None:
+    def note_told(self, is_update: bool, is_invitation: bool) -> None:
         """Record that the children have been sent the route, in an update or in a message."""
-        self._told_cost = self.route.cost
+        self._told_peak = self.route.peak
         if is_update:
-            self.news, self.is_inviting = 0, False
+            self.news, self.is_inviting = 0, self.is_inviting and not is_invitation
 
     # What it decides.
+
+    def is_overloaded(self) -> bool:
+        """Return whether its path is so dear that readings are probably being dropped on it."""
+        return self.has_route() and self.route.peak > _OVERLOADED_PEAK
 
     def wants_ack(self) -> bool:
         return self.misses >= _ASK_FOR_ACK
 
     def begin_round(self) -> None:
         mac = self._mac
+        self.is_inviting = self.is_inviting and mac.round <= self.changed_round + _PUSH_ROUNDS
         self._offers = self._offers + 1 if self.state == DETACHED and self._neighbours.any(True) else 0
         is_missing = any([child.misses for child in self._children.all])
         if is_missing and mac.round <= self._pushed_round + _PUSH_ROUNDS:
@@ -300,32 +324,52 @@ class Routing:
         mac, parent = self._mac, self.parent
         if self.state == PROBING and parent is not None and self.misses < _LEAVE:
             return [parent]
+        if self.state == DETACHED and mac.round < self.route.round + _WAVE_ROUNDS:
+            return [each for _, each in self._ranked(True) if each.route_to(self.route.base)]
         if self.state != ATTACHED or parent is None or parent.status is None:
             found = [each for _, each in self._ranked(True)]
             return found or ([parent] if parent is not None and self.has_route() else [])
-        is_settled = mac.round >= self.changed_round + _SETTLING_ROUNDS
-        if not (has_beacon(mac.node, mac.round) and is_settled and self.misses == 0):
+        if not (has_beacon(mac.node, mac.round) and mac.round >= self.changed_round + _SETTLING_ROUNDS):
             return []
-        ranked = self._ranked(False) if mac.budget.allows(mac.now_us, USEFUL) else []
-        if not ranked or ranked[0][1].status is None:
+        ranked = self._ranked(False) if mac.budget.allows(mac.now_us, IMPORTANT) else []
+        watched, self.watched = self.watched, -1
+        if not ranked:
             return []
         cost, best = ranked[0]
-        is_same_root = ranked[0][1].status.route.root == self.route.root
-        present = self._link_cost + objective.path_cost(
-            parent.status, self.load(), True, is_same_root
-        )
+        self._update_route()
+        parent.status.route.peak = self.route.peak if not parent.is_base() else 0
+        present = self._link_cost + objective.path_cost(parent.status, self.load(), True, True)
         gain = present - cost - _LEAST_GAIN - present * _LEAST_GAIN_PERCENT // 100
         # Many see the same gain at once, so each moves only with a chance in proportion to it.
         percent = min(_MOST_MOVES_PERCENT, _MOVE_GAIN * gain // present)
         is_wishing = mac.round < self._wished_until_round
-        if gain <= 0 or not (is_wishing or choice(mac.node, mac.round, _MOVE, 100) < percent):
+        is_drawn = is_wishing or watched == best.node or choice(mac.node, mac.round, _MOVE, 100) < percent
+        if gain <= 0 or not is_drawn:
             return []
-        if self._room() >= best.slot + mac.schedule.least_gap + 1:
+        if best.heard_round < mac.round - BEACON_ROUNDS:
+            self.watched = best.node
+            return []
+        if self._room() > best.slot + mac.schedule.least_gap:
             return [best]
         self._wished_slot = best.slot + mac.schedule.least_gap + 1
         if not is_wishing:
             self._wished_until_round = mac.round + _WISH_ROUNDS
         return []
+
+    def choose_inviter(self, inviters: list[int]) -> Neighbour | None:
+        """Return the one to join, of the neighbours that have just sent an invitation.
+
+        Each cheap branch has the same chance, however many of its sensors were heard. Otherwise
+        the largest would soon shut out the rest.
+        """
+        branches: dict[int, Neighbour] = {}
+        most = NO_ROUTE
+        for cost, each in self._ranked(True) if self.state == DETACHED else []:
+            if each.node in inviters and each.status is not None and cost <= most:
+                most = min(most, cost * 3 // 2 + _SCATTER)
+                branches[each.status.route.root] = branches.get(each.status.route.root, each)
+        draw = choice(self._mac.node, self._mac.round, _MOVE + 2, max(1, len(branches)))
+        return branches[sorted(branches)[draw]] if branches else None
 
     def slot_to_ask_for(self) -> int:
         """Return the slot for a join request: its own, which its helpers and children know."""
@@ -361,7 +405,7 @@ class Routing:
         elif slot > preferred + 2 + (LAST_SLOT - slot) // 24 and not is_wishing:
             slot = preferred if mac.budget.allows(mac.now_us, OPTIONAL) else slot
         frequency = self._frequencies.best(self.frequency)
-        if has_beacon(mac.node, mac.round + 1) and (slot, frequency) != (self.slot, self.frequency):
+        if has_beacon(mac.node, mac.round + 1) and self.misses < _ASK_FOR_ACK and (slot, frequency) != (self.slot, self.frequency):
             self.next_slot, self.next_frequency = slot, frequency
 
     def _room(self) -> int:
@@ -380,9 +424,13 @@ class Routing:
             if status is None or not self._may_ask(each, status, is_urgent) or each.node in members:
                 continue
             prr = each.quality(bits)
+            if self.state == DETACHED and status.route.peak > _FIRST_PEAK + _PEAK_STEP * self._offers:
+                continue
             if not prr or (self.state == DETACHED and objective.link_cost(prr, 3) > worst):
                 continue
-            is_same_root = self.state == ATTACHED and status.route.root == self.route.root
+            is_same_root = self.has_route() and (status.route.base, status.route.root) == (self.route.base, self.route.root) and status.route.hops > 0
+            if is_same_root:  # Its own figure is the fresher.
+                status.route.peak = self.route.peak
             cost = objective.link_cost(prr, len(objective.possible_helpers(good, each, bits)))
             cost += objective.path_cost(status, load, False, is_same_root)
             if self.has_route():
@@ -401,6 +449,10 @@ class Routing:
             return False
         if status.parent == mac.node or each.slot + mac.schedule.least_gap >= LAST_SLOT:
             return False
+        mine, theirs = self.route, status.route
+        if self.has_route() and (theirs.base, theirs.root) == (mine.base, mine.root):
+            if theirs.hops > mine.hops + 1 and theirs.round <= mine.round and is_urgent:
+                return False  # It may be a descendant whose message has not come.
         if not is_urgent:
             return status.has_room and each is not parent and each.misses < 2
         if self.has_route() and parent is not None:
@@ -443,10 +495,10 @@ class Routing:
         route.is_calibrated = mac.clock.is_calibrated
         if parent is None or parent.status is None or not self.has_route():
             return
-        theirs, weight = parent.status.route, objective.weight(self.load(), len(self._children.all))
-        route.cost = min(NO_ROUTE * 7 // 8, theirs.cost + self._link_cost + objective.price(weight))
-        route.slope, route.hops = theirs.slope + objective.excess(weight), theirs.hops + 1
+        theirs = parent.status.route
+        route.cost, route.hops = min(NO_ROUTE - HOP, theirs.cost + self._link_cost), theirs.hops + 1
         route.base, route.round = theirs.base, theirs.round
+        route.peak = max(theirs.peak, self.load())
         route.root = theirs.root if theirs.hops else hint(mac.node, 0, frames.ROOT_BITS)
 
     def etx_tenths(self) -> int:

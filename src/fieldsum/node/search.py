@@ -14,7 +14,7 @@ from fieldsum.protocol import frames
 from fieldsum.protocol.schedule import HOUR_US, LEAD_US, RENDEZVOUS, choice
 
 _EAGER_US: Final = HOUR_US
-_PATIENT_PERMILLE: Final = 14
+_PATIENT_PERMILLE: Final = 8
 _BURSTS: Final = 32
 _ANSWERS: Final = 3
 """The moments at which a solicitation may be answered."""

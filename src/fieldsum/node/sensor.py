@@ -198,7 +198,8 @@ class Sensor:
         if parent is not None and routing.has_route():
             self.children.close_round()
             members = self.children.members()
-            if mac.round % mac.settings.rounds_per_reading == 0:
+            self._uplink.has_readings = mac.round % mac.settings.rounds_per_reading == 0
+            if self._uplink.has_readings and mac.round >= routing.first_reading_round:
                 self._sample()
             routing.plan_slot()
             header.next_slot, header.next_frequency = routing.next_slot, routing.next_frequency
@@ -208,7 +209,7 @@ class Sensor:
             header.route, header.feedback = routing.status().route, self._aggregator.feedback()
             for child in self.children.all:
                 header.acks.append(frames.sensor_ack(child.node, mac.round, child.outcome))
-            routing.note_told(False)
+            routing.note_told(False, False)
         is_root = parent is not None and parent.is_base()
         self._uplink.send(at_us, header, members, self._upkeep.next_report(), is_root)
         if parent is not None and members:
@@ -222,7 +223,6 @@ class Sensor:
             readings[channel] = self._board.sample(channel)
             self._probes_uc += settings.charges.sample_uc[channel]
         self._aggregator.add_own(readings)
-        self._uplink.has_readings = True
 
     # Frames.
 
@@ -255,7 +255,7 @@ class Sensor:
     def _hear_nack(self, window: Window, started_us: int, body: bytes) -> None:
         flags, held = frames.decode_nack(body)
         if window.purpose == radio.NACK_FOR_WARD:
-            self.helping.answer(window, started_us, flags, held)
+            self.helping.answer(window, started_us, flags, held, self.routing.status().weight)
         elif flags & frames.WANT_NOTHING:
             self._awaited = 0
             self.routing.note_acknowledged()
@@ -306,10 +306,10 @@ class Sensor:
         mac.close_windows(radio.UPDATE, neighbour.node)
         status = frames.decode_status(body, mac.round)
         sent_us = mac.schedule.update_us(neighbour.node, 0, mac.round, window.attempt)
-        late_us = mac.schedule.within_step_us(mac.clock.network_us(started_us) - sent_us)
+        step, late_us = mac.schedule.whole_steps(mac.clock.network_us(started_us) - sent_us)
         self._note_status(neighbour, status, late_us)
         if body[0] == frames.INVITATION:
-            self._control.note_invitation(neighbour, status.route.hops)
+            self._control.note_invitation(neighbour.node, step, body[-1])
 
     def _hear_beacon(self, started_us: int, frame: bytes, snr_db: int) -> None:
         mac, routing = self.mac, self.routing

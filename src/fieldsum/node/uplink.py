@@ -13,7 +13,8 @@ from fieldsum.protocol.health import HealthReport
 from fieldsum.protocol.membership import MemberSender
 from fieldsum.protocol.schedule import POSITIONS
 
-_KEPT_FOR_REPAIR: Final = 2
+_MOST_FRAGMENTS: Final = 4
+_KEPT_FOR_REPAIR: Final = 1
 """Extra messages that are never spent on making a message longer."""
 _HEADER_BYTES: Final = 10
 """About what a heavy relay's header and members take."""
@@ -93,7 +94,7 @@ class Uplink:
         mac, writer, size = self._mac, BitWriter(), self._chunk_bytes
         self._header.write(writer, mac.round)
         spare = max(0, mac.budget.left(mac.now_us) - _KEPT_FOR_REPAIR) * 3 // 4
-        room = 8 * min(mac.schedule.fragments, 1 + spare) * size - 1
+        room = 8 * min(mac.schedule.fragments, _MOST_FRAGMENTS, 1 + spare) * size - 1
         if self._members:
             most = room - writer.length - 2
             writer.extend(self.membership.write_members(self._members, mac.round, most))

@@ -16,7 +16,7 @@ from scipy.sparse.csgraph import dijkstra
 
 from fieldsum.node import objective
 from fieldsum.node.neighbours import GOOD_PRR, ONE
-from fieldsum.node.objective import CHILD_WEIGHT, FREE_WEIGHT, HOP, HOP_WEIGHT
+from fieldsum.node.objective import CHILD_WEIGHT
 from fieldsum.node.routing import USUAL_CHILDREN
 from fieldsum.planner.arrays import Ints
 from fieldsum.protocol.frames import MAX_HELPERS, MAX_HOPS, max_roots
@@ -63,8 +63,10 @@ def plan_tree(site: Site, links: Links, seed: int) -> Ints:
     if (placed := np.flatnonzero(parent >= 0)).size:
         room = np.where(is_base, max_roots(site.radio.max_frame_bytes), USUAL_CHILDREN)
         starts = np.searchsorted(links.src, np.arange(count + 1))
+        fees = np.array([objective.child_fee(each) for each in range(count + 1)], float)
+        prices = np.cumsum([objective.price(each) for each in range(count + 1)], dtype=float)
         for _ in range(_SWEEPS):
-            _improve(parent, rng.permutation(placed), starts, links.dst, cost, room)
+            _improve(parent, rng.permutation(placed), starts, links.dst, cost, room, fees, prices)
     return parent
 
 
@@ -93,8 +95,8 @@ def _link_costs(count: int, links: Links) -> Floats:
 
 
 @numba.njit(cache=True)
-def _improve(parent: Ints, order: Ints, starts: Ints, dst: Ints, cost: Floats, room: Ints) -> None:
-    """Give each sensor in turn its best parent."""
+def _improve(parent: Ints, order: Ints, starts: Ints, dst: Ints, cost: Floats, room: Ints, fees: Floats, prices: Floats) -> None:
+    """Give each sensor in turn its best parent. `prices` are summed over a root's load."""
     load, children = np.zeros(len(parent)), np.zeros(len(parent))
     uplink = np.zeros(len(parent))
     for sensor in order:
@@ -108,13 +110,14 @@ def _improve(parent: Ints, order: Ints, starts: Ints, dst: Ints, cost: Floats, r
         children[parent[sensor]] -= 1
         _carry(parent, load, parent[sensor], -moved)
         for link in range(starts[sensor], starts[sensor + 1]):
-            node, added = dst[link], moved + CHILD_WEIGHT
+            node, root_load = dst[link], 0.0
             total = moved * cost[link] + _CROWDING * max(0, children[node] + 1 - room[node])
+            if parent[node] >= 0:
+                total += fees[min(len(fees) - 1, int(load[node] + CHILD_WEIGHT * children[node]))]
             while node != sensor and parent[node] >= 0:
-                excess = load[node] + CHILD_WEIGHT * children[node] - FREE_WEIGHT
                 total += moved * uplink[node]
-                total += HOP * (max(0, excess + added) ** 3 - max(0, excess) ** 3) / (3 * HOP_WEIGHT**2)
-                node, added = parent[node], moved
+                node, root_load = parent[node], load[node]
+            total += prices[int(root_load + moved)] - prices[int(root_load)]
             if node != sensor and total < least:
                 best, least = link, total
         parent[sensor], uplink[sensor] = dst[best], cost[best]

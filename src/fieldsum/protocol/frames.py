@@ -41,7 +41,9 @@ MISSED: Final = 2
 MEMBERS_UNKNOWN: Final = 3
 NOT_A_CHILD: Final = 4
 
-NO_ROUTE: Final = 1 << 19
+_COST_BITS: Final = 9
+_COST_STEP: Final = 8
+NO_ROUTE: Final = ((1 << _COST_BITS) - 1) * _COST_STEP
 """The cost of a node that has no route to a base. Every other is less."""
 MAX_HOPS: Final = 63
 MAX_AGE: Final = 127
@@ -54,7 +56,7 @@ FREQUENCY_BITS: Final = 3
 """A message is first sent on one of the first eight frequencies."""
 WARD_FILTER_BITS: Final = 16
 BASE_BITS: Final = 3
-ROOT_BITS: Final = 5
+ROOT_BITS: Final = 7
 HELPER_BITS: Final = 10
 
 _HINT_BITS: Final = 6
@@ -98,11 +100,11 @@ def _begin(kind: int) -> BitWriter:
 class Route:
     """A node's path to a base, as it tells its children and its neighbours."""
 
-    def __init__(self, cost: int, slope: int, hops: int, base: int, root: int, round_: int) -> None:
+    def __init__(self, cost: int, peak: int, hops: int, base: int, root: int, round_: int) -> None:
         self.cost = cost
-        """What one more reading on this path costs the network: see `node/objective.py`."""
-        self.slope = slope
-        """The sum of the weights of its relays, which says how fast the cost rises with load."""
+        """Of its links: see `node/objective.py`."""
+        self.peak = peak
+        """The load of its root, the sensor next to the base."""
         self.hops = hops
         self.base = base
         """The low bits of its base's id."""
@@ -117,8 +119,8 @@ class Route:
         return self.cost < NO_ROUTE
 
     def write(self, writer: BitWriter, round_: int) -> None:
-        _write_scaled(writer, min(self.cost, NO_ROUTE), 5)
-        _write_scaled(writer, self.slope, 2)
+        writer.fixed(min(self.cost, NO_ROUTE) // _COST_STEP, _COST_BITS)
+        _write_scaled(writer, self.peak, 3)
         writer.fixed(self.hops, 6)
         writer.fixed(self.base, BASE_BITS)
         writer.fixed(self.root, ROOT_BITS)
@@ -127,9 +129,10 @@ class Route:
 
 
 def _read_route(reader: BitReader, round_: int) -> Route:
-    cost, slope, hops = _read_scaled(reader, 5), _read_scaled(reader, 2), reader.fixed(6)
+    cost = reader.fixed(_COST_BITS) * _COST_STEP
+    peak, hops = _read_scaled(reader, 3), reader.fixed(6)
     base, root = reader.fixed(BASE_BITS), reader.fixed(ROOT_BITS)
-    route = Route(cost, slope, hops, base, root, round_ - reader.fixed(7))
+    route = Route(cost, peak, hops, base, root, round_ - reader.fixed(7))
     route.is_calibrated = reader.fixed(1) == 1
     return route
 
@@ -301,6 +304,11 @@ def _read_status(reader: BitReader, round_: int) -> Status:
 
 def decode_status(body: bytes, round_: int) -> Status:
     return _read_status(BitReader(body[1:]), round_)
+
+
+def encode_invitation(status: Status, round_: int, reach: int) -> bytes:
+    """Return an update that invites join requests. Its wave may go `reach` more hops this round."""
+    return status.encode(INVITATION, round_) + bytes([reach])
 
 
 class Beacon:

@@ -178,9 +178,10 @@ class Schedule:
         """Return when the nodes at this depth begin to send their updates."""
         return round_ * self.round_us + self.joins_us + hops % self.steps * self._step_us
 
-    def within_step_us(self, time_us: int) -> int:
-        """Return a time less the nearest whole number of steps."""
-        return (time_us + self._step_us // 2) % self._step_us - self._step_us // 2
+    def whole_steps(self, time_us: int) -> tuple[int, int]:
+        """Return the nearest whole number of steps to a time, and what is left over."""
+        steps = (time_us + self._step_us // 2) // self._step_us
+        return steps, time_us - steps * self._step_us
 
     def update_us(self, node: int, hops: int, round_: int, copy: int = 0) -> int:
         """Return when a node sends an update, if it has one: in the first half of its step."""

@@ -72,7 +72,7 @@ class Station:
             elif timer == radio.SEND_BEACON:
                 control.send_beacon(mac, self._status(), self._neighbours, [], [])
             elif timer == radio.DATA_PHASE:
-                self._neighbours.close_round([])
+                self._neighbours.close_round([], True)
                 mac.clock.set(now_us, now_us)
                 self.children.open_round(self._closes_us())
             elif timer == radio.SEND_NACK:
