@@ -24,13 +24,15 @@ IMPORTANT: Final = 2
 USEFUL: Final = 4
 OPTIONAL: Final = 6
 
-FEWEST_EXTRAS: Final = 2
+FEWEST_EXTRAS: Final = 4
 _MARGIN_US: Final = 1_000_000
 """For the crystal's error. The floor and the cap both hold over an hour that is this much longer."""
 _SCHEDULED_TOKENS: Final = 2
 """The last tokens are for the round's message and the beacon."""
-_RESTART_SHARE: Final = 6
-"""One extra in so many is held back for a restart."""
+_SPARE_TOKENS: Final = 3
+"""In the hour after a restart, it may send so many more messages than the floor."""
+_RESTART_SHARE: Final = 8
+"""One extra in so many is held back."""
 
 
 def _in_an_hour(period_us: int, jitter_us: int) -> tuple[int, int]:
@@ -60,8 +62,9 @@ class Budget:
         self.extras = spare - spare // _RESTART_SHARE
         """Messages in an hour, beyond the scheduled ones."""
         self._spent_us: list[int] = []
-        self._refill_us = (HOUR_US + _MARGIN_US) // (3 * self.floor - self.extras) + 1
-        """The bucket holds as many tokens as there are extras, and gains one in this time."""
+        self._refill_us = (HOUR_US + _MARGIN_US) // (self.floor + _SPARE_TOKENS) + 1
+        self._depth = 2 * self.floor - _SPARE_TOKENS
+        """The bucket gains a token in that time, and holds this many. An hour's total is the cap."""
         self._sent_us: list[int] = []
         """When it sent its last messages of any kind, ascending."""
         self._started_us = 0
@@ -120,14 +123,14 @@ class Budget:
 
     def _tokens(self, now_us: int) -> int:
         """Return how many more messages of any kind every stretch of the last hour has room for."""
-        sent_us, tokens = self._sent_us, self.extras
+        sent_us, tokens = self._sent_us, self._depth
         if self.is_recovering(now_us):
             tokens = (now_us - self._started_us) // self._refill_us - len(sent_us)
         for count in range(1, len(sent_us) + 1):
             age_us = max(0, now_us - sent_us[-count])
             if age_us > HOUR_US + _MARGIN_US:
                 break
-            tokens = min(tokens, self.extras + age_us // self._refill_us - count)
+            tokens = min(tokens, self._depth + age_us // self._refill_us - count)
         return tokens
 
 
