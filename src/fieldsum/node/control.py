@@ -326,7 +326,7 @@ class Control:
         if routing.state == ATTACHED and mac.round >= self._alert_until_round and not routing.is_overloaded():
             sampled = _SAMPLED_BEACONS * _LOAD_PER_BUSY * 2 // (_LOAD_PER_BUSY * 2 + routing.load())
         left_us = self._listening_budget_us()
-        for each in table.values():
+        for each in [table[node] for node in sorted(table)]:
             if has_beacon(each.node, mac.round) or each.is_base():
                 draw = choice(each.node + mac.node, mac.round, _SAMPLE, len(table))
                 is_drawn = draw < sampled

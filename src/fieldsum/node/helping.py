@@ -68,7 +68,7 @@ class Helping:
     def open_round(self) -> None:
         """Listen for each ward's message, unless a child's is due at the same time."""
         mac, schedule = self._mac, self._mac.schedule
-        for ward in list(self.wards.values()):
+        for ward in [self.wards[node] for node in sorted(self.wards)]:
             at_us = mac.clock.local_us(schedule.data_us(ward.node, ward.slot, mac.round))
             ward.misses, ward.fragments = ward.misses + 1, {}
             if ward.misses > _LEASE_ROUNDS:
