@@ -11,12 +11,13 @@ from typing import Final
 
 from fieldsum.node import mac as radio
 from fieldsum.node.aggregator import Aggregator
-from fieldsum.node.budget import ESSENTIAL, IMPORTANT, SCHEDULED, USEFUL
+from fieldsum.node.budget import ESSENTIAL, IMPORTANT, OPTIONAL, SCHEDULED, USEFUL
 from fieldsum.node.children import Children
 from fieldsum.node.helping import Helping, helper_hint
 from fieldsum.node.mac import ANY_FRAME, Mac
 from fieldsum.node.neighbours import MAX_NEIGHBOURS, Neighbour, Neighbours, filter_of
 from fieldsum.node.routing import ATTACHED, DETACHED, Routing
+from fieldsum.node.search import scan_briefly
 from fieldsum.node.uplink import Uplink
 from fieldsum.protocol import frames
 from fieldsum.protocol.frames import Beacon, Request, Status
@@ -26,6 +27,7 @@ from fieldsum.protocol.schedule import (
     INVITED_CELLS,
     JOIN_CELLS,
     LEAD_US,
+    RENDEZVOUS,
     UPDATE_COPIES,
     choice,
     has_beacon,
@@ -51,6 +53,7 @@ _EAGER_NEIGHBOURS: Final = 18
 _PATIENT_LISTEN_US: Final = 1_000_000
 """Later it spends this in a round on invitations, and the next on scanning."""
 _PATIENT_SCAN_US: Final = 1_000_000
+_FEW_NEIGHBOURS: Final = 8
 _GOSSIP_ODDS: Final = 2
 _JOINS_A_ROUND: Final = 2
 _CANDIDATES: Final = 4
@@ -58,7 +61,7 @@ _MOST_VERDICTS: Final = 8
 _JOIN_GUARD_US: Final = 8_000
 _URGENT_FEEDBACK_LOAD: Final = 16
 _LOAD_PER_BUSY: Final = 32
-_SAMPLE, _GOSSIP, _SLICE, _CELL = range(10, 14)
+_SAMPLE, _GOSSIP, _CELL = 10, 11, 13
 
 
 class Control:
@@ -129,8 +132,9 @@ class Control:
         mac.set_timer(
             mac.clock.local_us(schedule.step_us(0, mac.round)) - LEAD_US, radio.JOINS_OVER
         )
-        if has_beacon(mac.node, mac.round):
-            mac.reserved_us = mac.clock.local_us(schedule.beacon_us(mac.node, mac.round))
+        is_extra = not has_beacon(mac.node, mac.round)
+        if not is_extra or self._may_be_only_way_in():
+            mac.reserved_us = mac.clock.local_us(schedule.beacon_us(mac.node, mac.round, is_extra))
             mac.set_timer(mac.reserved_us - LEAD_US, radio.SEND_BEACON)
 
     def begin_beacons(self) -> None:
@@ -290,9 +294,16 @@ class Control:
         status.feedback = self._aggregator.feedback()
         return status
 
+    def _may_be_only_way_in(self) -> bool:
+        """Return whether to send an extra beacon: a lost neighbour may have nobody else to hear."""
+        routing = self._routing
+        is_light = routing.has_route() and routing.load() < _RECRUITING_LOAD
+        return is_light and len(self._neighbours.good()) < _FEW_NEIGHBOURS
+
     def send_beacon(self) -> None:
         mac, routing = self._mac, self._routing
-        routing.choose_helpers()
+        if has_beacon(mac.node, mac.round):
+            routing.choose_helpers()
         helpers = routing.helpers if routing.has_route() else []
         send_beacon(mac, self.status(), self._neighbours, helpers, list(self._helping.wards))
 
@@ -343,8 +354,7 @@ class Control:
             self._scans_left -= 1
             mac.scan(frequency, from_us, from_us + span_us)
         elif routing.state == DETACHED and mac.round > routing.changed_round + _EAGER_ROUNDS:
-            from_us += choice(mac.node, mac.round, _SLICE, max(1, span_us - _PATIENT_SCAN_US))
-            mac.scan(frequency, from_us, from_us + _PATIENT_SCAN_US)
+            scan_briefly(mac, mac.round, _PATIENT_SCAN_US)
 
     # Updates.
 
@@ -443,8 +453,10 @@ def send_beacon(mac: Mac, status: Status, neighbours: Neighbours, helpers: list[
         beacon.wards |= frames.ward_bit(ward, mac.round)
     beacon.helpers = [helper_hint(helper, mac.node) for helper in helpers]
     body = beacon.encode(mac.settings.max_frame_bytes - TAG_BYTES)
-    frequency = mac.schedule.beacon_frequency(mac.round)
-    mac.send(frequency, frames.BEACON, body, mac.now_us + LEAD_US, SCHEDULED)
+    frequency, reserve = mac.schedule.beacon_frequency(mac.round), SCHEDULED
+    if beacon.is_extra():
+        frequency, reserve = RENDEZVOUS, OPTIONAL
+    mac.send(frequency, frames.BEACON, body, mac.now_us + LEAD_US, reserve)
 
 
 def read_beacon(mac: Mac, frame: bytes) -> Beacon | None:

@@ -11,7 +11,7 @@ from typing import Final
 from fieldsum.node.budget import OPTIONAL, SCHEDULED
 from fieldsum.node.mac import ANY_FRAME, SEARCH, SOLICIT, Mac
 from fieldsum.protocol import frames
-from fieldsum.protocol.schedule import HOUR_US, LEAD_US, RENDEZVOUS, choice
+from fieldsum.protocol.schedule import EXTRA_BEACONS_US, HOUR_US, LEAD_US, RENDEZVOUS, choice
 
 _EAGER_US: Final = HOUR_US
 _PATIENT_PERMILLE: Final = 8
@@ -27,15 +27,16 @@ class Search:
         """Spent without a clock."""
         self._mac = mac
         self._nonce = 0
+        self._has_rough_time = False
 
     def has_waited_long(self) -> bool:
         return self.rounds * self._mac.schedule.round_us > _EAGER_US
 
-    def begin(self, is_patient: bool) -> None:
-        """Start to search: patiently, or from where the last search stopped."""
-        mac = self._mac
+    def begin(self, has_rough_time: bool) -> None:
+        """Start to search: patiently with a clock that has only drifted, or else as it last did."""
+        mac, self._has_rough_time = self._mac, has_rough_time
         mac.clear()
-        self.rounds = max(self.rounds, _EAGER_US // mac.schedule.round_us if is_patient else 0)
+        self.rounds = max(self.rounds, _EAGER_US // mac.schedule.round_us if has_rough_time else 0)
         self.listen()
         mac.set_timer(mac.now_us, SOLICIT)
 
@@ -44,7 +45,10 @@ class Search:
         mac, round_us = self._mac, self._mac.schedule.round_us
         self.rounds += 1
         mac.round = -1
-        if self.has_waited_long():
+        if self._has_rough_time:
+            round_ = (mac.clock.network_us(mac.now_us) + round_us // 2) // round_us
+            scan_briefly(mac, round_, round_us * _PATIENT_PERMILLE // 1000)
+        elif self.has_waited_long():
             period_us = round_us // _BURSTS
             half_us = period_us * _PATIENT_PERMILLE // 2000
             first_us = mac.now_us + half_us + choice(mac.node, self.rounds, _PHASE, period_us)
@@ -83,6 +87,17 @@ class Search:
             until_us = mac.clock.local_us((mac.round + 1) * mac.schedule.round_us)
             mac.scan(RENDEZVOUS, mac.now_us, until_us)
         self.rounds = 0
+
+
+def scan_briefly(mac: Mac, round_: int, length_us: int) -> None:
+    """Scan a little of a round's beacons: in turn where the extra ones are, and anywhere."""
+    schedule, doubt_us = mac.schedule, mac.clock.uncertainty_us(mac.now_us)
+    span_us = schedule.control_us - schedule.joins_us if round_ % 2 else EXTRA_BEACONS_US
+    slack_us = min(span_us + 2 * doubt_us, schedule.round_us) - length_us
+    offset_us = choice(mac.node, round_, _PHASE, slack_us) if slack_us > 0 else slack_us // 2
+    from_us = schedule.step_us(0, round_) + (span_us - length_us - slack_us) // 2 + offset_us
+    from_us = mac.clock.local_us(from_us)
+    mac.scan(schedule.beacon_frequency(round_), from_us, from_us + length_us)
 
 
 def answer_solicitation(mac: Mac, started_us: int, frame: bytes) -> None:

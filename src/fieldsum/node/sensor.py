@@ -318,7 +318,7 @@ class Sensor:
         beacon = control.read_beacon(mac, frame)
         if beacon is None or beacon.round < mac.round:
             return
-        sent_us = mac.schedule.beacon_us(beacon.sender, beacon.round)
+        sent_us = mac.schedule.beacon_us(beacon.sender, beacon.round, beacon.is_extra())
         if beacon.round > mac.round and not routing.has_route():
             self._take_time(started_us, sent_us)
             self._confirm_by_round = beacon.round + _CONFIRM_ROUNDS

@@ -8,7 +8,7 @@ from typing import Final
 
 from fieldsum.protocol.bitstream import BitReader, BitWriter, MalformedFrameError, bit_length
 from fieldsum.protocol.keys import TAG_BYTES
-from fieldsum.protocol.schedule import hint
+from fieldsum.protocol.schedule import has_beacon, hint
 
 # The first byte. Its low six bits number a data frame's fragments, or hold a NACK's flags.
 DATA: Final = 0x00
@@ -326,6 +326,10 @@ class Beacon:
         """A neighbour that it hears well, which may be the hearer's neighbour too."""
         self.helpers: list[int] = []
         """A hint of each of the neighbours that it asks to overhear its messages."""
+
+    def is_extra(self) -> bool:
+        """Return whether a sensor sent it out of its turn, for neighbours that are lost."""
+        return self.status.route.hops > 0 and not has_beacon(self.sender, self.round)
 
     def encode(self, max_bytes: int) -> bytes:
         """Return the body. On a radio with short frames, the last helpers are left out."""

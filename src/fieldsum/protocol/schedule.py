@@ -31,6 +31,8 @@ LEAD_US: Final = COMPUTE_US + 5_000
 """How far ahead a frame is committed, with a margin for the crystal's error."""
 BEACON_ROUNDS: Final = 3
 """A sensor sends one beacon in so many rounds."""
+EXTRA_BEACONS_US: Final = 800_000
+"""Extra beacons all start in so short a time, on `RENDEZVOUS`, that it is cheap to wait for them."""
 MAX_FRAGMENTS: Final = 8
 NACKS: Final = 6
 """The most that a parent sends for one message."""
@@ -164,9 +166,9 @@ class Schedule:
         span_us = max(1, self.joins_us - JOIN_CELLS * self.cell_us - 2 * self._answer_us)
         return round_ * self.round_us + self._answer_us + mix(node, round_, _JOIN) % span_us
 
-    def beacon_us(self, node: int, round_: int) -> int:
-        """Return when a node sends its beacon, in a round in which it has one."""
-        span_us = self.control_us - self.joins_us - self._answer_us
+    def beacon_us(self, node: int, round_: int, is_extra: bool = False) -> int:
+        """Return when a node sends its beacon, or an extra one in a round in which it has none."""
+        span_us = EXTRA_BEACONS_US if is_extra else self.control_us - self.joins_us - self._answer_us
         offset_us = mix(node, round_ % self._hour_rounds, _BEACON) % span_us
         return round_ * self.round_us + self.joins_us + offset_us
 
