@@ -319,6 +319,8 @@ class Routing:
             if self.misses >= _GIVE_UP or not others:
                 self.route.round = self._trusted_after()
                 self.handle(ROUTE_LOST)
+                if self._unheard > 1:  # Or it would take the route again at the parent's next frame.
+                    self._abandon_parent()
 
     def candidates(self) -> list[Neighbour]:
         """Return the neighbours to ask to be its parent in this round, the best first."""
