@@ -53,7 +53,6 @@ _EAGER_NEIGHBOURS: Final = 18
 _PATIENT_LISTEN_US: Final = 1_000_000
 """Later it spends this in a round on invitations, and the next on scanning."""
 _PATIENT_SCAN_US: Final = 1_000_000
-_FEW_NEIGHBOURS: Final = 8
 _GOSSIP_ODDS: Final = 2
 _JOINS_A_ROUND: Final = 2
 _CANDIDATES: Final = 4
@@ -296,9 +295,7 @@ class Control:
 
     def _may_be_only_way_in(self) -> bool:
         """Return whether to send an extra beacon: a lost neighbour may have nobody else to hear."""
-        routing = self._routing
-        is_light = routing.has_route() and routing.load() < _RECRUITING_LOAD
-        return is_light and len(self._neighbours.good()) < _FEW_NEIGHBOURS
+        return self._routing.load() < _RECRUITING_LOAD and self._neighbours.are_few()
 
     def send_beacon(self) -> None:
         mac, routing = self._mac, self._routing

@@ -36,6 +36,7 @@ _UNTRIED_PRR: Final = 220
 """It is above the usual, so that a merely usual frequency is left for an untried one."""
 _UNTRIED_SAMPLES: Final = 10
 _SWITCH_MARGIN: Final = 14
+_FEW: Final = 8
 _FILTER: Final = 11
 
 
@@ -206,6 +207,9 @@ class Neighbours:
             if each.status is not None and not each.misses and each.status.route.exists() == has_route:
                 return True
         return False
+
+    def are_few(self) -> bool:
+        return len(self.good()) < _FEW
 
     def good(self) -> list[Neighbour]:
         """Return those that are heard well, in order of id."""

@@ -10,12 +10,14 @@ from typing import Final
 
 from fieldsum.node.budget import OPTIONAL, SCHEDULED
 from fieldsum.node.mac import ANY_FRAME, SEARCH, SOLICIT, Mac
+from fieldsum.node.neighbours import Neighbours
 from fieldsum.protocol import frames
 from fieldsum.protocol.schedule import EXTRA_BEACONS_US, HOUR_US, LEAD_US, RENDEZVOUS, choice
 
 _EAGER_US: Final = HOUR_US
 _PATIENT_PERMILLE: Final = 8
 _BURSTS: Final = 32
+_PHASES: Final = 3
 _ANSWERS: Final = 3
 """The moments at which a solicitation may be answered."""
 _PHASE, _NONCE, _ANSWER = range(6, 9)
@@ -27,6 +29,7 @@ class Search:
         """Spent without a clock."""
         self._mac = mac
         self._nonce = 0
+        self._phases_left = 0
         self._has_rough_time = False
 
     def has_waited_long(self) -> bool:
@@ -80,13 +83,19 @@ class Search:
         body = self._mac.signer.unseal(0, self._nonce, frames.TIME, frame)
         return -1 if body is None else 1000 * frames.decode_time(body)
 
-    def listen_for_solicitations(self) -> None:
-        """Listen through one data phase, if this sensor's own search was long."""
+    def listen_for_solicitations(self, neighbours: Neighbours) -> None:
+        """Listen through a data phase after a search, if others are probably still searching.
+
+        Where neighbours are few, one may have nobody else to hear, and so it listens for longer.
+        """
         mac = self._mac
-        if self.has_waited_long():
+        if self.rounds and not mac.budget.is_recovering(mac.now_us):
+            self._phases_left = _PHASES if neighbours.are_few() else int(self.has_waited_long())
+            self.rounds = 0
+        if self._phases_left:
+            self._phases_left -= 1
             until_us = mac.clock.local_us((mac.round + 1) * mac.schedule.round_us)
             mac.scan(RENDEZVOUS, mac.now_us, until_us)
-        self.rounds = 0
 
 
 def scan_briefly(mac: Mac, round_: int, length_us: int) -> None:

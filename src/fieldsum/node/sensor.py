@@ -172,7 +172,7 @@ class Sensor:
         if routing.has_route():
             self.children.open_round(at_us - LEAD_US)
             self.helping.open_round()
-            self._search.listen_for_solicitations()
+            self._search.listen_for_solicitations(self.neighbours)
         if parent is not None:
             for copy in range(BASE_COPIES if parent.is_base() else 1):
                 at_us = mac.clock.local_us(self._parent_us(parent, copy))
