@@ -76,6 +76,19 @@ def test_a_sensor_that_is_given_an_old_time_as_it_starts_still_finds_the_true_on
     assert plot.run(6).all()
 
 
+def test_a_sensor_that_starts_with_a_delayed_beacon_still_finds_the_true_time():
+    plot = Plot(chain(2))
+    plot.run(12)
+    plot.field.run_until(12.2 * 600)
+    [late] = plot.frames([frames.BEACON], 2, 1, since_round=12)
+    plot.fault("restart", 1, rounds=0.001)
+    plot.field.receive(12.2 * 600 + 3, 12.2 * 600 + 3.06, 2, RENDEZVOUS, late.frame)
+    plot.field.run_until(12.2 * 600 + 4)
+    assert 10 < plot.clock_error_s(1) < 600
+    plot.run(36)
+    assert plot.run(6).all()
+
+
 def test_an_old_join_request_is_not_answered():
     plot = Plot(chain(1), surveyed=[])
     plot.run(12)

@@ -134,7 +134,8 @@ class Control:
         is_extra = not has_beacon(mac.node, mac.round)
         if not is_extra or self._may_be_only_way_in():
             mac.reserved_us = mac.clock.local_us(schedule.beacon_us(mac.node, mac.round, is_extra))
-            mac.set_timer(mac.reserved_us - LEAD_US, radio.SEND_BEACON)
+            if mac.reserved_us - LEAD_US >= mac.now_us:  # Its hearers set their clocks by it.
+                mac.set_timer(mac.reserved_us - LEAD_US, radio.SEND_BEACON)
 
     def begin_beacons(self) -> None:
         """Plan the rest of the control phase, now that the join requests are over."""

@@ -322,9 +322,9 @@ class Sensor:
         if beacon.round > mac.round and not routing.has_route():
             self._take_time(started_us, sent_us)
             self._confirm_by_round = beacon.round + _CONFIRM_ROUNDS
-        elif beacon.round + _CONFIRM_ROUNDS > self._confirm_by_round:
-            self._confirm_by_round = _NEVER
         late_us = mac.clock.network_us(started_us) - sent_us
+        if abs(late_us) < _REPLAY_US and beacon.round + _CONFIRM_ROUNDS > self._confirm_by_round:
+            self._confirm_by_round = _NEVER
         neighbour = self._control.discover(beacon.sender) if abs(late_us) < _REPLAY_US else None
         if neighbour is None or neighbour.heard_round == beacon.round:
             return
