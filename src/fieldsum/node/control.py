@@ -342,7 +342,7 @@ class Control:
                 each.is_due = is_drawn or each.node in needed or each.status is None
                 guard_us = each.guard_us(mac)
                 if not routing.has_route():  # Its clock may be further out than it believes.
-                    guard_us += _DOUBT_GUARD_US << min(each.misses, _MOST_DOUBLINGS) if each.misses else 0
+                    guard_us += _DOUBT_GUARD_US << each.misses % _MOST_DOUBLINGS if each.misses else 0
                     each.is_due = 2 * guard_us < left_us and (each.misses < _MOST_DOUBLINGS or is_drawn)
                     left_us -= 2 * guard_us if each.is_due else 0
                 if each.is_due:
