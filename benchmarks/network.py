@@ -27,6 +27,7 @@ native.use_if_built()
 from fieldsum.node import routing  # noqa: E402
 from fieldsum.planner.install import make_plan  # noqa: E402
 from fieldsum.protocol import frames  # noqa: E402
+from fieldsum.sim.memory import collect_garbage_rarely  # noqa: E402
 from fieldsum.sim.network import Network  # noqa: E402
 from fieldsum.sim.workload import load_workload  # noqa: E402
 from fieldsum.station.core import Station  # noqa: E402
@@ -237,6 +238,7 @@ class Study:
 
 def study(args, folder):
     started = time.process_time()
+    collect_garbage_rarely()
     each = Study(folder, args.first_round, args.since)
     while each.round < (args.rounds or each.world.rounds):
         each.run_round()

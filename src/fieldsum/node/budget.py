@@ -23,9 +23,18 @@ USEFUL: Final = 4
 OPTIONAL: Final = 6
 
 FEWEST_EXTRAS: Final = 4
+_LIGHT_LOAD: Final = 8
 _MARGIN_US: Final = 1_000_000
 _RESTART_SHARE: Final = 8
 """One extra in so many is held back for a restart."""
+
+
+def is_exempt(load: int, hops: int) -> bool:
+    """Return whether a sensor need not keep to the floor, because its message is dear to copy.
+
+    It has more descendants than ancestors, and fewer than half of any tree can have that.
+    """
+    return load > hops + _LIGHT_LOAD
 
 
 def _in_an_hour(period_us: int, jitter_us: int) -> tuple[int, int]:

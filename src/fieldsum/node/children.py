@@ -135,10 +135,6 @@ class Children:
         for child in self.all:
             child.outcome, child.nacks, child.wanted = frames.MISSED, 0, 0
             child.listen(mac, CHILD_DATA)
-            if child.count == 1 and not child.misses:
-                frequency = mac.schedule.data_frequency(child.node, mac.round, link.COPY)
-                at_us = child.due_us + mac.schedule.copy_us
-                mac.expect(CHILD_DATA, child.node, link.COPY, frequency, at_us, child.guard_us(mac))
             self._plan_nack(child, 1)
 
     def close_round(self) -> None:

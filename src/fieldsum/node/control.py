@@ -33,12 +33,13 @@ from fieldsum.protocol.schedule import (
 
 _SCAN_ROUNDS: Final = 2 * BEACON_ROUNDS
 """A sensor that has just found the time listens to all beacons for so long."""
-_SAMPLED_BEACONS: Final = 7
+_SAMPLED_BEACONS: Final = 6
 """The neighbours' beacons that an idle sensor listens to in three rounds, beside those it must."""
 _ALERT_ROUNDS: Final = 2 * BEACON_ROUNDS
 _RECRUITING_LOAD: Final = 8
 _DOUBT_GUARD_US: Final = 15_000
-_MOST_DOUBLINGS: Final = 5
+_MOST_DOUBLINGS: Final = 6
+_MOST_CREDIT_US: Final = 20_000_000
 _WIDE_GUARD_US: Final = 25_000
 _EAGER_LISTEN_US: Final = 5_000_000
 _FORMING_LISTEN_US: Final = 60_000_000
@@ -50,7 +51,7 @@ _EAGER_NEIGHBOURS: Final = 18
 """A sensor that is newly detached listens for invitations from so many, for so long."""
 _PATIENT_LISTEN_US: Final = 1_000_000
 """Later it spends this in a round on invitations, and the next on scanning."""
-_PATIENT_SCAN_US: Final = 1_000_000
+_PATIENT_SCAN_US: Final = 700_000
 _GOSSIP_ODDS: Final = 2
 _JOINS_A_ROUND: Final = 2
 _CANDIDATES: Final = 4
@@ -83,6 +84,7 @@ class Control:
         self._asked: list[int] = []
         """In this round."""
         self._is_forming = False
+        self._credit_us = 0
         self._alert_until_round = 0
         self._asked_slot = 0
         self._verdicts: list[tuple[int, int]] = []
@@ -96,7 +98,7 @@ class Control:
 
     def note_time_found(self, is_forming: bool) -> None:
         """Begin to scan. If all are doing so, it joins only afterwards, when they hear invitations."""
-        self._scans_left, self._is_forming = _SCAN_ROUNDS, is_forming
+        self._scans_left, self._is_forming = 1 if self._neighbours.all else _SCAN_ROUNDS, is_forming
 
     def on_timer(self, timer: int, peer: int, detail: int) -> None:
         if timer == radio.CHOOSE_PARENT:
@@ -269,16 +271,16 @@ class Control:
             return
         request = Request(mac.node, routing.slot, routing.frequency)
         request.seat, request.seats = 1 + routing.helpers.index(node), 1 + len(routing.helpers)
+        request.weight = routing.status().weight
         frequency, body = mac.schedule.control_frequency(node, mac.round), request.encode(frames.RECRUIT)
-        if mac.send(frequency, node, body, mac.now_us + LEAD_US, USEFUL):
+        if mac.send(frequency, node, body, mac.now_us + LEAD_US, IMPORTANT):
             helper.is_recruited, helper.recruits = True, helper.recruits + 1
 
     def hear_recruit(self, frame: bytes) -> None:
         request = read_request(self._mac, frame)
         if request is not None:
-            ward = self.discover(request.sender, True)
-            weight = ward.status.weight if ward is not None and ward.status is not None else 1
-            self._helping.enlist(request, _JOIN_GUARD_US, weight)
+            self.discover(request.sender, True)
+            self._helping.enlist(request, _JOIN_GUARD_US)
 
     # Beacons.
 
@@ -319,13 +321,14 @@ class Control:
         table, frequency = self._neighbours.all, schedule.beacon_frequency(mac.round)
         from_us = mac.clock.local_us(schedule.step_us(0, mac.round))
         span_us = schedule.control_us - schedule.joins_us
-        needed = self._kept()
+        needed = self._routing.kept() if mac.round // BEACON_ROUNDS % 3 == 0 else self._routing.needed()
+        needed += [ward.node for ward in self._helping.wards.values() if ward.misses or mac.round // BEACON_ROUNDS % 3 == 1]
         sampled = len(table) if routing.has_route() else _SAMPLED_BEACONS
         if self._scans_left or not routing.has_route():
             self._alert_until_round = mac.round + _ALERT_ROUNDS
         if routing.state == ATTACHED and mac.round >= self._alert_until_round and not routing.is_overloaded():
             sampled = _SAMPLED_BEACONS * _LOAD_PER_BUSY * 2 // (_LOAD_PER_BUSY * 2 + routing.load())
-        left_us = self._listening_budget_us()
+        self._credit_us = min(self._credit_us + self._listening_budget_us(), _MOST_CREDIT_US) if routing.state == DETACHED else 0
         for each in table.values():
             if has_beacon(each.node, mac.round) or each.is_base():
                 draw = choice(each.node + mac.node, mac.round, _SAMPLE, len(table))
@@ -334,8 +337,8 @@ class Control:
                 guard_us = each.guard_us(mac)
                 if not routing.has_route():  # Its clock may be further out than it believes.
                     guard_us += _DOUBT_GUARD_US << min(each.misses, _MOST_DOUBLINGS) if each.misses else 0
-                    each.is_due = 2 * guard_us < left_us and (each.misses < _MOST_DOUBLINGS or is_drawn)
-                    left_us -= 2 * guard_us if each.is_due else 0
+                    each.is_due = 2 * guard_us < self._credit_us and (each.misses < _MOST_DOUBLINGS or is_drawn)
+                    self._credit_us -= 2 * guard_us if each.is_due else 0
                 if each.is_due:
                     at_us = mac.clock.local_us(schedule.beacon_us(each.node, mac.round))
                     mac.expect(ANY_FRAME, 0, 0, frequency, at_us, guard_us)

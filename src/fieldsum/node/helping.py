@@ -17,9 +17,11 @@ from fieldsum.protocol.hardware import NEVER_US
 from fieldsum.protocol.schedule import hint
 
 MAX_WARDS: Final = 7
+_FEWEST_WARDS: Final = 3
+_WEIGHT_PER_WARD: Final = 22
 _WARD_WEIGHT: Final = 16
 _LEASE_ROUNDS: Final = 6
-_PARENT_GUARD_US: Final = 3_000
+_PARENT_GUARD_US: Final = 1_500
 """How far a ward's parent's clock may be from the ward's."""
 _HEAVY_WEIGHT: Final = 64
 """A ward that carries this much is helped even from the last of the budget."""
@@ -40,6 +42,7 @@ class Ward(Inbound):
 class Helping:
     def __init__(self, mac: Mac) -> None:
         self.wards: dict[int, Ward] = {}
+        self.most_wards = MAX_WARDS
         self._mac = mac
 
     def note_beacon(self, beacon: Beacon, error_us: int) -> None:
@@ -50,24 +53,26 @@ class Helping:
             return
         request = Request(beacon.sender, status.slot, status.frequency)
         request.seat, request.seats = 1 + beacon.helpers.index(name), 1 + len(beacon.helpers)
-        self.enlist(request, error_us, status.weight)
+        request.weight = status.weight
+        self.enlist(request, error_us)
 
-    def enlist(self, request: Request, error_us: int, weight: int) -> None:
+    def enlist(self, request: Request, error_us: int) -> None:
         """Take up a duty. If that makes too many, give up the lightest ward."""
         node, wards = request.sender, self.wards
         ward = wards[node] = wards.get(node) or Ward(node, error_us)
-        ward.slot, ward.frequency, ward.weight = request.slot, request.frequency, weight
+        ward.slot, ward.frequency, ward.weight = request.slot, request.frequency, request.weight
         ward.seat, ward.seats, ward.misses = request.seat, request.seats, 0
-        if len(wards) > MAX_WARDS:
+        while len(wards) > self.most_wards:
             del wards[min([(each.weight, each.node) for each in wards.values()])[1]]
 
     def weight(self) -> int:
         """Return what its wards drain, on the scale of `objective.weight`."""
         return sum([_WARD_WEIGHT + ward.weight // 4 for ward in self.wards.values()])
 
-    def open_round(self) -> None:
+    def open_round(self, own_weight: int) -> None:
         """Listen for each ward's message, unless a child's is due at the same time."""
         mac, schedule = self._mac, self._mac.schedule
+        self.most_wards = max(_FEWEST_WARDS, MAX_WARDS - own_weight // _WEIGHT_PER_WARD)
         for ward in list(self.wards.values()):
             at_us = mac.clock.local_us(schedule.data_us(ward.node, ward.slot, mac.round))
             ward.misses, ward.fragments = ward.misses + 1, {}
@@ -88,7 +93,7 @@ class Helping:
             if header.next_slot:
                 ward.slot, ward.frequency = header.next_slot, header.next_frequency
         if is_first:
-            guard_us = _PARENT_GUARD_US + mac.clock.error_us
+            guard_us = _PARENT_GUARD_US + ward.error_us + mac.clock.error_us
             link.await_nacks(
                 mac,
                 NACK_FOR_WARD,

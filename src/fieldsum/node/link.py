@@ -46,7 +46,7 @@ class Peer:
         return self.frequency % mac.settings.frequencies
 
     def note_lateness(self, late_us: int) -> None:
-        self.error_us = max(self.error_us * 3 // 4, abs(late_us))
+        self.error_us = max(self.error_us // 2, abs(late_us))
 
     def guard_us(self, mac: Mac) -> int:
         """Return how early or late its next frame may be."""
@@ -78,6 +78,9 @@ class Inbound(Peer):
         mac.expect(
             purpose, self.node, 0, frequency, self.due_us, guard_us, count, schedule.spacing_us
         )
+        if self.count == 1:
+            frequency, at_us = schedule.data_frequency(self.node, mac.round, COPY), self.due_us + schedule.copy_us
+            mac.expect(purpose, self.node, COPY, frequency, at_us, min(guard_us, schedule.spacing_us // 4))
 
     def take(self, mac: Mac, window: Window, started_us: int, frame: bytes) -> bytes | None:
         """Keep a frame whose tag was right. Return the message, if this completes it."""

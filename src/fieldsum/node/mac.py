@@ -58,6 +58,11 @@ class Window:
         self.listen = listen
         self.shuts_us = listen.start_us + (listen.count - 1) * listen.period_us + listen.length_us
 
+    def delayed(self, by_us: int) -> "Window":
+        old = self.listen
+        listen = Listen(old.frequency, old.start_us + by_us, old.length_us, old.count, old.period_us)
+        return Window(self.purpose, self.peer, self.attempt, self.expected_us + by_us, listen)
+
     def is_open(self, at_us: int) -> bool:
         listen = self.listen
         offset_us = at_us - listen.start_us + _TIMESTAMP_ERROR_US
@@ -169,6 +174,15 @@ class Mac:
     def pop_timer(self) -> tuple[int, int, int, int]:
         """Remove the first timer, and return its time, kind, peer and attempt."""
         return self._timers.pop(0)
+
+    def synchronise(self, late_us: int, is_calibrated: bool) -> None:
+        """Follow a source whose frame came this late, and move all that is planned with the clock."""
+        self.clock.synchronise(self.now_us, -late_us, is_calibrated)
+        self._timers = [(at_us + late_us, t, peer, a) for at_us, t, peer, a in self._timers]
+        self.reserved_us += late_us
+        if abs(late_us) > REPLY_GUARD_US:
+            self._windows = [window.delayed(late_us) for window in self._windows]
+            self._is_changed = True
 
     def clear(self) -> None:
         """Forget every window and timer, as when the clock has jumped."""

@@ -36,6 +36,8 @@ _HELPER_LOADS: Final = (0, 0, 0, 4)
 _BUSY_PENALTY: Final = 3
 _LOYALTY: Final = 40
 """With `_BUSY_PENALTY`, in 256ths of a helper's PRR: how much better another must be."""
+_BOTH_SIDES: Final = 120
+_SURE: Final = 4
 _MOST_RECRUITS: Final = 3
 
 
@@ -71,32 +73,39 @@ def path_cost(status: Status, load: int, is_parent: bool, is_same_root: bool) ->
     return route.cost + price(max(0, others) + load // 2) + fee // load
 
 
-def possible_helpers(good: list[Neighbour], parent: Neighbour, bits: list[int]) -> list[Neighbour]:
-    """Return those of the `good` neighbours that hear this sensor and are in touch with a parent."""
-    return [
-        each
-        for each in good
-        if each is not parent
-        and each.lists(bits)
-        and each.lists(parent.bits)
-        and parent.lists(each.bits)
-        and each.status is not None
-        and not each.is_base()
-        and each.recruits < _MOST_RECRUITS
-    ]
+def possible_helpers(good: list[Neighbour], parent: Neighbour, bits: list[int]) -> dict[int, int]:
+    """Return the `good` neighbours that hear this sensor and are in touch with a parent.
+
+    Each has 2 if both it and the parent list the other, and 1 if only one does: tables are finite.
+    """
+    found = {}
+    for each in good:
+        if each is not parent and each.status is not None and each.lists(bits):
+            sides = (1 if each.lists(parent.bits) else 0) + (1 if parent.lists(each.bits) else 0)
+            if sides and not each.is_base() and each.recruits < _MOST_RECRUITS:
+                found[each.node] = sides
+    return found
 
 
-def choose_helpers(possible: list[Neighbour], present: list[int], load: int, draw: int) -> list[int]:
-    """Return the ids of the best helpers: well heard and not busy. Those that stay keep their seats.
+def helper_count(possible: dict[int, int]) -> int:
+    """Return how many of the possible helpers can be counted on."""
+    return sum([_SURE if sides == 2 else 1 for sides in possible.values()]) // _SURE
+
+
+def choose_helpers(
+    table: dict[int, Neighbour], possible: dict[int, int], present: list[int], load: int, draw: int
+) -> list[int]:
+    """Return the best helpers: well heard and not busy. Those that stay keep their seats.
 
     `draw` is random, so that a busy helper's wards do not all leave it at once.
     """
     scores = []
-    for each in possible:
-        busy = MAX_BUSY if each.status is None else each.status.busy
-        score = min(each.inbound(), SOUND_PRR) - _BUSY_PENALTY * busy * busy
-        score += _LOYALTY + draw % _LOYALTY if each.node in present else 0
-        scores.append((-score, each.node))
+    for node, sides in possible.items():
+        status = table[node].status
+        busy = MAX_BUSY if status is None else status.busy
+        score = min(table[node].inbound(), SOUND_PRR) - _BUSY_PENALTY * busy * busy
+        score += _LOYALTY + draw % _LOYALTY if node in present else 0
+        scores.append((-score - _BOTH_SIDES * sides, node))
     wanted = len([least for least in _HELPER_LOADS[:MAX_HELPERS] if load >= least])
     chosen = [node for _, node in sorted(scores)[:wanted]]
     new = [node for node in chosen if node not in present]

@@ -68,10 +68,15 @@ _SCATTER: Final = 2 * HOP
 _OVERLOADED_PEAK: Final = 200
 _WAVE_ROUNDS: Final = 3
 _STAGGER_ROUNDS: Final = 1
-_FIRST_PEAK: Final = 120
-_PEAK_STEP: Final = 6
+_FIRST_PEAK: Final = 150
+_PEAK_STEP: Final = 8
+_NEW_HELPER_COST: Final = HOP
+_ANY_ROOT: Final = 0
+_URGENT_LOAD: Final = 8
 _PUSH_COST: Final = 2 * HOP
+_FRESH_US: Final = 12_000
 _PUSH_ROUNDS: Final = 2
+_PARDON_ROUNDS: Final = 24
 _WISH_ROUNDS: Final = 18
 _EASY_GAP: Final = 2
 """A sensor tries to stay this many slots further from its parent than it must."""
@@ -99,7 +104,7 @@ class Routing:
         self.wanted_slot = 0
         """An earlier slot, for which its children should make room."""
         self.helpers: list[int] = []
-        self.route = Route(NO_ROUTE, 0, MAX_HOPS, 0, 0, -MAX_AGE)
+        self.route = Route(NO_ROUTE, 0, MAX_HOPS, 0, _ANY_ROOT, -MAX_AGE)
         """With no route, its base and round say which routes are too old to be trusted."""
         self.misses = 0
         self.watched = -1
@@ -162,6 +167,13 @@ class Routing:
         status.has_room = self.has_room(False)
         return status
 
+    def needed(self) -> list[int]:
+        """Return the neighbours whose next beacon it must hear."""
+        table = self._neighbours.all
+        nodes = [node for node in self.helpers if node in table and (table[node].recruits or table[node].misses)]
+        nodes += [child.node for child in self._children.all if child.misses]
+        return nodes + [self.watched, self.parent.node if self.parent else -1]  # noqa: RUF005
+
     def kept(self) -> list[int]:
         """Return the neighbours that must stay in the table."""
         nodes = [child.node for child in self._children.all] + self.helpers + [self.watched]
@@ -215,6 +227,7 @@ class Routing:
         slot = mac.schedule.slot_under(mac.node, self.slot, parent.slot)
         if not theirs.exists():
             self.route.base, self.route.round = theirs.base, max(self.route.round, theirs.round)
+            self.route.root = theirs.root
             self.handle(ROUTE_LOST)
         elif slot > LAST_SLOT or theirs.hops + 1 >= MAX_HOPS or parent.status.parent == mac.node:
             self._abandon_parent()
@@ -245,7 +258,7 @@ class Routing:
         if outcome in (frames.MISSED, frames.NOT_A_CHILD):
             # A parent that is there is worth more patience than one that may be dead.
             self._unheard, self.misses = self._unheard + 1, 0
-            is_disowned = outcome == frames.NOT_A_CHILD
+            is_disowned = outcome == frames.NOT_A_CHILD or self.load() >= _URGENT_LOAD
             self.note_silence(_LEAVE if self._unheard >= _MOST_UNHEARD else _PROBE if is_disowned or self._unheard > 1 else 0)
         else:
             self.note_acknowledged()
@@ -304,6 +317,9 @@ class Routing:
         if self.next_slot and self.parent is not None:
             self.frequency = self.next_frequency
             self._move_to(mac.schedule.slot_under(mac.node, self.next_slot, self.parent.slot))
+        if (mac.round + mac.node) % _PARDON_ROUNDS == 0:
+            for each in self._neighbours.all.values():
+                each.recruits = max(0, each.recruits - 1)
         self._children.members()
         if self.has_route() and (
             self._children.has_loop or mac.round - self.route.round >= MAX_AGE
@@ -316,7 +332,8 @@ class Routing:
         if self.state == PROBING and parent is not None and self.misses >= _LEAVE:
             others = [each for each in self.candidates() if each is not parent]
             if self.misses >= _GIVE_UP or not others:
-                self.route.round = self._trusted_after()
+                if parent.is_base():  # Another root may have heard it for a round longer.
+                    self.route.root, self.route.round = _ANY_ROOT, self.route.round + 1
                 self.handle(ROUTE_LOST)
 
     def candidates(self) -> list[Neighbour]:
@@ -324,7 +341,7 @@ class Routing:
         mac, parent = self._mac, self.parent
         if self.state == PROBING and parent is not None and self.misses < _LEAVE:
             return [parent]
-        if self.state == DETACHED and mac.round < self.route.round + _WAVE_ROUNDS:
+        if self.state == DETACHED and self.route.root == _ANY_ROOT and mac.round < self.route.round + _WAVE_ROUNDS:
             return [each for _, each in self._ranked(True) if each.route_to(self.route.base)]
         if self.state != ATTACHED or parent is None or parent.status is None:
             found = [each for _, each in self._ranked(True)]
@@ -380,8 +397,8 @@ class Routing:
         if parent is not None:
             draw = choice(self._mac.node, self._mac.round, _MOVE + 1, 1 << 16)
             possible = objective.possible_helpers(self._neighbours.good(), parent, bits)
-            self.helpers = objective.choose_helpers(possible, self.helpers, self.load(), draw)
-            self._link_cost = objective.link_cost(parent.quality(bits), len(possible))
+            self.helpers = objective.choose_helpers(self._neighbours.all, possible, self.helpers, self.load(), draw)
+            self._link_cost = objective.link_cost(parent.quality(bits), objective.helper_count(possible))
 
     def plan_slot(self) -> None:
         """Plan a better slot and frequency, for a round whose beacon will confirm them.
@@ -431,7 +448,10 @@ class Routing:
             is_same_root = self.has_route() and (status.route.base, status.route.root) == (self.route.base, self.route.root) and status.route.hops > 0
             if is_same_root:  # Its own figure is the fresher.
                 status.route.peak = self.route.peak
-            cost = objective.link_cost(prr, len(objective.possible_helpers(good, each, bits)))
+            possible = objective.possible_helpers(good, each, bits)
+            cost = objective.link_cost(prr, objective.helper_count(possible))
+            kept = len([node for node in self.helpers if possible.get(node) == 2])
+            cost += _NEW_HELPER_COST * max(0, min(2, len(self.helpers)) - kept) if self.has_route() else 0
             cost += objective.path_cost(status, load, False, is_same_root)
             if self.has_route():
                 cost += _OTHER_BASE_COST if status.route.base != self.route.base else 0
@@ -458,20 +478,14 @@ class Routing:
         if self.has_route() and parent is not None:
             if parent.node in (each.node, status.parent):
                 return False
-            if not parent.is_base():
-                return True
-        return self._is_feasible(status.route)
+            return not parent.is_base() or theirs.hops <= 1 or theirs.base != mine.base
+        return self._is_feasible(theirs)
 
     def _is_feasible(self, route: Route) -> bool:
-        return route.base != self.route.base or route.round > self._trusted_after()
-
-    def _trusted_after(self) -> int:
-        """Return the round after which a route to its own base cannot be the one that it lost.
-
-        If the base itself is silent, another root may have heard it for a round longer.
-        """
-        is_root = self.has_route() and self.parent is not None and self.parent.is_base()
-        return self.route.round + (1 if is_root else 0)
+        """Return whether a route cannot be the one that it has lost: it is another, or fresher."""
+        lost = self.route
+        is_another = route.base != lost.base or lost.root not in (_ANY_ROOT, route.root)
+        return is_another or route.round > lost.round
 
     def _abandon_parent(self) -> None:
         if self.parent is not None:
@@ -492,14 +506,16 @@ class Routing:
 
     def _update_route(self) -> None:
         parent, route, mac = self.parent, self.route, self._mac
-        route.is_calibrated = mac.clock.is_calibrated
+        is_fresh = mac.clock.uncertainty_us(mac.now_us) < _FRESH_US
+        route.is_calibrated = mac.clock.is_calibrated and is_fresh
         if parent is None or parent.status is None or not self.has_route():
             return
         theirs = parent.status.route
+        route.is_calibrated = route.is_calibrated and theirs.is_calibrated
         route.cost, route.hops = min(NO_ROUTE - HOP, theirs.cost + self._link_cost), theirs.hops + 1
         route.base, route.round = theirs.base, theirs.round
         route.peak = max(theirs.peak, self.load())
-        route.root = theirs.root if theirs.hops else hint(mac.node, 0, frames.ROOT_BITS)
+        route.root = theirs.root if theirs.hops else max(1, hint(mac.node, 0, frames.ROOT_BITS))
 
     def etx_tenths(self) -> int:
         """Return the expected transmissions on the link to its parent, in tenths."""

@@ -6,6 +6,7 @@ from fieldsum.node import control, link
 from fieldsum.node import mac as radio
 from fieldsum.node import routing as states
 from fieldsum.node.aggregator import Aggregator
+from fieldsum.node.budget import is_exempt
 from fieldsum.node.children import Children
 from fieldsum.node.control import Control
 from fieldsum.node.helping import Helping
@@ -169,7 +170,7 @@ class Sensor:
         mac.set_timer(at_us - LEAD_US, radio.SEND_DATA)
         if routing.has_route():
             self.children.open_round(at_us - LEAD_US)
-            self.helping.open_round()
+            self.helping.open_round(routing.status().weight)
             self._search.listen_for_solicitations()
         if parent is not None:
             for copy in range(BASE_COPIES if parent.is_base() else 1):
@@ -211,6 +212,7 @@ class Sensor:
                 header.acks.append(frames.sensor_ack(child.node, mac.round, child.outcome))
             routing.note_told(False, False)
         is_root = parent is not None and parent.is_base()
+        self._uplink.may_copy = not is_exempt(len(members), routing.route.hops)
         self._uplink.send(at_us, header, members, self._upkeep.next_report(), is_root)
         if parent is not None and members:
             deadline_us = mac.clock.local_us(self._parent_us(parent, 0)) - LEAD_US
@@ -346,10 +348,12 @@ class Sensor:
         """Follow the parent's clock or, with no route, that of any neighbour that has one."""
         clock, routing, status = self.mac.clock, self.routing, neighbour.status
         neighbour.note_lateness(late_us)
-        is_source = neighbour is routing.parent or not routing.has_route()
-        if is_source and status is not None and status.route.exists():
+        if status is None:
+            return
+        is_source = status.route.exists() and (neighbour is routing.parent or not routing.has_route())
+        if is_source or (status.route.is_calibrated and not clock.is_calibrated):
             was_calibrated = clock.is_calibrated
-            clock.synchronise(self.mac.now_us, -late_us, status.route.is_calibrated)
+            self.mac.synchronise(late_us, status.route.is_calibrated)
             self._confirm_by_round = _NEVER
             if clock.is_calibrated and not was_calibrated:
                 routing.note_news()

@@ -26,6 +26,7 @@ class Uplink:
         self.seats = 1
         """This sensor and its helpers."""
         self.frequency = 0
+        self.may_copy = True
         self.has_readings = False
         """The last message was to carry readings."""
         self._mac = mac
@@ -55,7 +56,7 @@ class Uplink:
         self._compose()
         for index in range(len(self._chunks)):
             self._send_fragment(0, index, at_us + index * mac.schedule.spacing_us)
-        if len(self._chunks) == 1 and mac.budget.is_idle(at_us + mac.schedule.round_us):
+        if len(self._chunks) == 1 and self.may_copy and mac.budget.is_idle(at_us + mac.schedule.round_us):
             self._send_fragment(link.COPY, 0, at_us + mac.schedule.copy_us)
 
     def await_nacks(self, sent_us: int, guard_us: int, deadline_us: int) -> None:

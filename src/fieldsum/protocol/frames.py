@@ -368,6 +368,7 @@ class Request:
         """Of a join: the sender has no working parent."""
         self.seat = 0
         self.seats = 0
+        self.weight = 0
         """Of a recruit: the helper's place among those that repeat the sender's message."""
 
     def encode(self, kind: int) -> bytes:
@@ -376,6 +377,7 @@ class Request:
         writer.fixed(self.slot, 8)
         writer.fixed(self.frequency, FREQUENCY_BITS)
         writer.fixed((self.seat << 3 | self.seats) << 1 | (1 if self.is_urgent else 0), 7)
+        _write_scaled(writer, self.weight, 0)
         return writer.to_bytes()
 
 
@@ -384,7 +386,7 @@ def decode_request(body: bytes) -> Request:
     sender, slot = _read_id(reader), reader.fixed(8)
     request = Request(sender, slot, reader.fixed(FREQUENCY_BITS))
     request.seat, request.seats = reader.fixed(3), max(1, reader.fixed(3))
-    request.is_urgent = reader.fixed(1) == 1
+    request.is_urgent, request.weight = reader.fixed(1) == 1, _read_scaled(reader, 0)
     return request
 
 

@@ -49,6 +49,7 @@ _MESSAGE_US: Final = 1_000_000
 _LONGEST_JOIN_BYTES: Final = 16
 _JOIN_BYTES: Final = 10
 _CELL_MARGIN_US: Final = 10_000
+_GAP_PERMILLE: Final = 13
 _ROOT_SLOTS: Final = 32
 """A base hears all its children, so they spread over this many slots."""
 _TIME, _FREQUENCY, _RETRY, _JOIN, _BEACON, _UPDATE, _HINT, _GAP, _CHOICE = range(1, 10)
@@ -124,7 +125,7 @@ class Schedule:
         draw = mix(node, 0, _GAP)
         if parent_slot == 0:
             return 2 * self.least_gap + draw % _ROOT_SLOTS
-        return parent_slot + self.least_gap + (LAST_SLOT - parent_slot) * (10 + draw % 21) // 1000
+        return parent_slot + self.least_gap + (LAST_SLOT - parent_slot) * (_GAP_PERMILLE + draw % (2 * _GAP_PERMILLE)) // 1000
 
     def slot_under(self, node: int, slot: int, parent_slot: int) -> int:
         """Return a sensor's slot under a parent: as it was, unless that would be too late.
