@@ -25,6 +25,7 @@ USEFUL: Final = 4
 OPTIONAL: Final = 6
 
 FEWEST_EXTRAS: Final = 4
+_LIGHT_LOAD: Final = 8
 _MARGIN_US: Final = 1_000_000
 """For the crystal's error. The floor and the cap both hold over an hour that is this much longer."""
 _SCHEDULED_TOKENS: Final = 2
@@ -33,6 +34,14 @@ _SPARE_TOKENS: Final = 3
 """In the hour after a restart, it may send so many more messages than the floor."""
 _RESTART_SHARE: Final = 8
 """One extra in so many is held back."""
+
+
+def is_exempt(load: int, hops: int) -> bool:
+    """Return whether a sensor need not keep to the floor, because its message is dear to copy.
+
+    It has more descendants than ancestors, and fewer than half of any tree can have that.
+    """
+    return load > hops + _LIGHT_LOAD
 
 
 def _in_an_hour(period_us: int, jitter_us: int) -> tuple[int, int]:
