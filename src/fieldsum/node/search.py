@@ -16,6 +16,7 @@ from fieldsum.protocol.schedule import EXTRA_BEACONS_US, HOUR_US, LEAD_US, RENDE
 
 _EAGER_US: Final = HOUR_US
 _PATIENT_PERMILLE: Final = 8
+_SCATTER_US: Final = 1_000_000
 _BURSTS: Final = 32
 _PHASES: Final = 3
 _ANSWERS: Final = 3
@@ -63,12 +64,14 @@ class Search:
     def solicit_if_due(self, is_searching: bool) -> None:
         """Keep to the budget's floor. With a clock, that is needed only after a change of schedule."""
         mac = self._mac
-        if mac.budget.due_us(is_searching) <= mac.now_us + LEAD_US:
-            self._solicit()
+        # Sensors that restarted together must not go on asking at the same moments.
+        lead_us = LEAD_US + (choice(mac.node, 0, _PHASE, _SCATTER_US) if is_searching else 0)
+        if mac.budget.due_us(is_searching) <= mac.now_us + lead_us:
+            self._solicit(is_searching)
         soonest_us = mac.now_us + mac.schedule.reply_us
-        mac.set_timer(max(soonest_us, mac.budget.due_us(is_searching) - LEAD_US), SOLICIT)
+        mac.set_timer(max(soonest_us, mac.budget.due_us(is_searching) - lead_us), SOLICIT)
 
-    def _solicit(self) -> None:
+    def _solicit(self, is_searching: bool) -> None:
         """Ask for the time. The answer is signed with the nonce, so a recording is of no use."""
         mac, schedule = self._mac, self._mac.schedule
         at_us = mac.now_us + LEAD_US
@@ -76,7 +79,8 @@ class Search:
         frame = mac.signer.seal(0, 0, frames.SOLICITATION, frames.encode_solicitation(self._nonce))
         mac.send_sealed(RENDEZVOUS, frame, at_us, SCHEDULED)
         half_us = (_ANSWERS + 1) * schedule.reply_us // 2
-        mac.expect(ANY_FRAME, 0, 0, RENDEZVOUS, at_us + half_us, half_us)
+        if is_searching:
+            mac.expect(ANY_FRAME, 0, 0, RENDEZVOUS, at_us + half_us, half_us)
 
     def read_time(self, frame: bytes) -> int:
         """Return the network time at which an answer to the last solicitation started, or -1."""
