@@ -18,7 +18,7 @@ from fieldsum.protocol.health import HealthReport, read_report
 from fieldsum.protocol.membership import MAX_MEMBERS, MemberReceiver
 from fieldsum.protocol.schedule import LAST_SLOT, LEAD_US, NACKS, POSITIONS
 
-_NACKS_AFTER_MISSES: Final = (NACKS, 4, 2, 1, 0, 1)
+_NACKS_AFTER_MISSES: Final = (NACKS, 5, 2, 1, 0, 1)
 """By the rounds for which a child has been silent. After the last it is forgotten."""
 _UNLIST_AFTER_MISSES: Final = 4
 _NEW_CHILD_ERROR_US: Final = 4_000
@@ -99,6 +99,9 @@ class Children:
     def drop(self, node: int) -> None:
         self._stop_asking(node)
         self.all = [child for child in self.all if child.node != node]
+
+    def clear(self) -> None:
+        self.all = []
 
     def push(self, own_slot: int) -> bool:
         """Move the children that would now send too late, as they will. Return whether any did."""

@@ -37,6 +37,7 @@ class Ward(Inbound):
         self.seat = 0
         self.seats = 0
         self.weight = 0
+        self.repair = link.Repair(node, 0, 1, 0, 0, 0)
 
 
 class Helping:
@@ -94,16 +95,8 @@ class Helping:
                 ward.slot, ward.frequency = header.next_slot, header.next_frequency
         if is_first:
             guard_us = _PARENT_GUARD_US + ward.error_us + mac.clock.error_us
-            link.await_nacks(
-                mac,
-                NACK_FOR_WARD,
-                ward.node,
-                ward.seat,
-                ward.seats,
-                ward.due_us,
-                guard_us,
-                NEVER_US,
-            )
+            ward.repair = link.Repair(ward.node, ward.seat, ward.seats, ward.due_us, guard_us, NEVER_US)
+            ward.repair.listen(mac, False)
 
     def answer(self, window: Window, started_us: int, flags: int, held: int, own_weight: int) -> None:
         """Repeat the fragments that it is this helper's turn to."""
@@ -111,6 +104,7 @@ class Helping:
         if ward is None or flags:
             mac.close_windows(NACK_FOR_WARD, window.peer)
             return
+        ward.repair.listen(mac, True)
         missing = [index for index in range(ward.count) if not held >> index & 1]
         reserve = IMPORTANT if ward.weight >= 2 * own_weight else OPTIONAL if own_weight > _HEAVY_WEIGHT else USEFUL
         for position, index in link.turns(ward.seat, ward.seats, window.attempt, missing):

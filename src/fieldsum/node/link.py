@@ -8,7 +8,7 @@ Only the parent that the message names adds it, however many repeat it.
 
 from typing import Final
 
-from fieldsum.node.mac import REPLY_GUARD_US, Mac, Window
+from fieldsum.node.mac import NACK_FOR_ME, NACK_FOR_WARD, REPLY_GUARD_US, Mac, Window
 from fieldsum.protocol import frames
 from fieldsum.protocol.keys import TAG_BYTES
 from fieldsum.protocol.schedule import NACKS, POSITIONS, hint
@@ -20,6 +20,7 @@ CHILD_SEAT: Final = 0
 _LEAST_GUARD_US: Final = 1_500
 _WIDEST_GUARD_US: Final = 100_000
 _MISS_GUARD_US: Final = 3_000
+_FIRST_TURNS: Final = 3
 _PLAIN_NACKS: Final = 2
 """The first NACKs for one fragment are answered twice, and later ones in every position."""
 
@@ -129,22 +130,31 @@ def turns(seat: int, seats: int, attempt: int, missing: list[int]) -> list[tuple
     return answers
 
 
-def await_nacks(
-    mac: Mac,
-    purpose: int,
-    child: int,
-    seat: int,
-    seats: int,
-    sent_us: int,
-    guard_us: int,
-    last_us: int,
-) -> None:
-    """Open a window for each NACK that this seat may have to answer, and that ends by `last_us`."""
-    schedule = mac.schedule
-    for attempt in range(1, NACKS + 1):
-        at_us = sent_us + schedule.nack_us(child, mac.round, attempt)
-        if at_us + schedule.exchange_us > last_us:
-            break
-        if seat == CHILD_SEAT or turns(seat, seats, attempt, [0]):
-            frequency = schedule.data_frequency(child, mac.round, attempt)
-            mac.expect(purpose, child, attempt, frequency, at_us, guard_us)
+class Repair:
+    """One seat's windows for the NACKs of one message.
+
+    Most messages need none, so it listens for only its first few turns until it has heard one.
+    """
+
+    def __init__(self, child: int, seat: int, seats: int, sent_us: int, guard_us: int, last_us: int):
+        self._child = child
+        self._seat = seat
+        self._seats = seats
+        self._sent_us = sent_us
+        self._guard_us = guard_us
+        self._last_us = last_us
+        """No exchange that ends after this is of use."""
+        self._attempt = 0
+
+    def listen(self, mac: Mac, is_asked: bool) -> None:
+        """Open the first windows or, once a NACK has come, all the rest."""
+        schedule, left = mac.schedule, NACKS if is_asked else _FIRST_TURNS
+        purpose = NACK_FOR_ME if self._seat == CHILD_SEAT else NACK_FOR_WARD
+        while left and self._attempt < NACKS:
+            attempt = self._attempt = self._attempt + 1
+            at_us = self._sent_us + schedule.nack_us(self._child, mac.round, attempt)
+            is_turn = self._seat == CHILD_SEAT or len(turns(self._seat, self._seats, attempt, [0])) > 0
+            if is_turn and at_us + schedule.exchange_us <= self._last_us:
+                frequency = schedule.data_frequency(self._child, mac.round, attempt)
+                mac.expect(purpose, self._child, attempt, frequency, at_us, self._guard_us)
+                left -= 1

@@ -18,8 +18,8 @@ from fieldsum.node.neighbours import Neighbour
 from fieldsum.protocol.frames import MAX_BUSY, MAX_HELPERS, Status
 
 HOP: Final = 16
-FREE_LOAD: Final = 40
-HOP_LOAD: Final = 40
+FREE_LOAD: Final = 30
+HOP_LOAD: Final = 22
 """A branch costs nothing up to the first load, and one more hop if it is heavier by the second."""
 CHILD_WEIGHT: Final = 25
 """Listening for one child, and NACKing it, drains a relay as much as so many sensors' sums."""

@@ -61,13 +61,12 @@ _BACKOFF_ROUNDS: Final = 5
 _SHUNNED_ROUNDS: Final = 12
 _SETTLING_ROUNDS: Final = 5
 """After a move, the costs that it changed take about this long to come back to the sensor."""
-_LEAST_GAIN: Final = HOP * 3 // 2
+_LEAST_GAIN: Final = 2 * HOP
 _LEAST_GAIN_PERCENT: Final = 8
 _MOST_MOVES_PERCENT: Final = 60
 _SCATTER: Final = 2 * HOP
 _OVERLOADED_PEAK: Final = 200
 _WAVE_ROUNDS: Final = 3
-_STAGGER_ROUNDS: Final = 1
 _FIRST_PEAK: Final = 150
 _PEAK_STEP: Final = 8
 _NEW_HELPER_COST: Final = HOP
@@ -80,7 +79,7 @@ _PARDON_ROUNDS: Final = 24
 _WISH_ROUNDS: Final = 18
 _EASY_GAP: Final = 2
 """A sensor tries to stay this many slots further from its parent than it must."""
-_MOVE_GAIN: Final = 60
+_MOVE_GAIN: Final = 30
 _OTHER_BASE_COST: Final = 2 * HOP
 """Another base must first be sent whole values."""
 _FIRST_LINK_COST: Final = 3 * HOP
@@ -111,8 +110,6 @@ class Routing:
         """A neighbour that may be a better parent, but whose news is old."""
         self._unheard = 0
         """Its messages in a row that the parent has said that it lacks."""
-        self.first_reading_round = 0
-        """A base that lacks a district's history needs whole values, and those take turns."""
         self.changed_round = 0
         """When it last gained, lost or changed its route."""
         self.news = 0
@@ -203,8 +200,8 @@ class Routing:
     def adopt(self, parent: Neighbour, asked_slot: int) -> None:
         """Take the parent that has just accepted a join request for this slot."""
         mac, old = self._mac, self.parent
-        if not (self.has_route() or parent.route_to(self.route.base)) and self._neighbours.any(False):
-            self.first_reading_round = mac.round + choice(mac.node, mac.round, _MOVE, _STAGGER_ROUNDS)
+        if not (self.has_route() or parent.route_to(self.route.base)):
+            self._children.clear()  # Each must ask again, so that a branch grows no faster than it can.
         if parent is not old:
             if old is not None and self.state == PROBING:
                 old.shunned_until_round = mac.round + _SHUNNED_ROUNDS
@@ -225,15 +222,18 @@ class Routing:
         if parent is None or parent.status is None:
             return
         theirs = parent.status.route
-        slot = mac.schedule.slot_under(mac.node, self.slot, parent.slot)
+        planned = self.next_slot or self.slot
+        slot = mac.schedule.slot_under(mac.node, planned, parent.slot)
         if not theirs.exists():
             self.route.base, self.route.round = theirs.base, max(self.route.round, theirs.round)
             self.route.root = theirs.root
             self.handle(ROUTE_LOST)
         elif slot > LAST_SLOT or theirs.hops + 1 >= MAX_HOPS or parent.status.parent == mac.node:
             self._abandon_parent()
+        elif not self.has_route() and theirs.base != self.route.base:
+            self.parent = None
         elif self.has_route() or self._is_feasible(theirs):
-            if slot != self.slot:
+            if slot != planned:
                 self.frequency = self.next_frequency if self.next_slot else self.frequency
                 self._move_to(slot)
             if not self.has_route():
@@ -306,7 +306,7 @@ class Routing:
         return self.has_route() and self.route.peak > _OVERLOADED_PEAK
 
     def wants_ack(self) -> bool:
-        return self.misses >= _ASK_FOR_ACK
+        return self.misses >= (1 if self.load() >= 2 * _URGENT_LOAD else _ASK_FOR_ACK)
 
     def begin_round(self) -> None:
         mac = self._mac

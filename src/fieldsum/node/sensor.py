@@ -202,7 +202,7 @@ class Sensor:
             self.children.close_round()
             members = self.children.members()
             self._uplink.has_readings = mac.round % mac.settings.rounds_per_reading == 0
-            if self._uplink.has_readings and mac.round >= routing.first_reading_round:
+            if self._uplink.has_readings:
                 self._sample()
             routing.plan_slot()
             header.next_slot, header.next_frequency = routing.next_slot, routing.next_frequency

@@ -5,7 +5,7 @@ from typing import Final
 from fieldsum.node import link
 from fieldsum.node.aggregator import Aggregator
 from fieldsum.node.budget import ESSENTIAL, SCHEDULED
-from fieldsum.node.mac import NACK_FOR_ME, Mac
+from fieldsum.node.mac import Mac
 from fieldsum.protocol import frames
 from fieldsum.protocol.bitstream import BitWriter
 from fieldsum.protocol.frames import Header
@@ -40,6 +40,7 @@ class Uplink:
         self._flags = 0
         """Those of a NACK that the present message already satisfies."""
         self._chunks: list[bytes] = []
+        self._repair = link.Repair(0, 0, 1, 0, 0, 0)
 
     def send(
         self,
@@ -61,13 +62,13 @@ class Uplink:
 
     def await_nacks(self, sent_us: int, guard_us: int, deadline_us: int) -> None:
         mac = self._mac
-        link.await_nacks(
-            mac, NACK_FOR_ME, mac.node, link.CHILD_SEAT, self.seats, sent_us, guard_us, deadline_us
-        )
+        self._repair = link.Repair(mac.node, link.CHILD_SEAT, self.seats, sent_us, guard_us, deadline_us)
+        self._repair.listen(mac, False)
 
     def answer(self, attempt: int, started_us: int, flags: int, held: int) -> None:
         """Send what a NACK asks for. Helpers cannot if it wants a message that they never heard."""
         schedule = self._mac.schedule
+        self._repair.listen(self._mac, True)
         if flags & ~self._flags:
             if flags & ~self._flags & frames.WANT_MEMBERS:
                 self.membership.reset()

@@ -34,7 +34,7 @@ BEACON_ROUNDS: Final = 3
 EXTRA_BEACONS_US: Final = 800_000
 """Extra beacons all start in so short a time, on `RENDEZVOUS`, that it is cheap to wait for them."""
 MAX_FRAGMENTS: Final = 8
-NACKS: Final = 6
+NACKS: Final = 9
 """The most that a parent sends for one message."""
 POSITIONS: Final = 3
 """The frames that may answer one NACK."""
@@ -51,7 +51,7 @@ _MESSAGE_US: Final = 1_000_000
 _LONGEST_JOIN_BYTES: Final = 16
 _JOIN_BYTES: Final = 10
 _CELL_MARGIN_US: Final = 10_000
-_GAP_PERMILLE: Final = 13
+_GAP_PERMILLE: Final = 17
 _ROOT_SLOTS: Final = 32
 """A base hears all its children, so they spread over this many slots."""
 _TIME, _FREQUENCY, _RETRY, _JOIN, _BEACON, _UPDATE, _HINT, _GAP, _CHOICE = range(1, 10)
