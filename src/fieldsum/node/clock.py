@@ -58,7 +58,7 @@ class Clock:
 
     def synchronise(self, local_us: int, correction_us: int, is_source_calibrated: bool) -> None:
         """Step the clock to a source's time. If the source can be trusted, learn the rate too."""
-        rounds = self._rounds_since_synchronised(local_us)
+        rounds = self.rounds_since_synchronised(local_us)
         self._anchor(local_us, self.network_us(local_us) + correction_us)
         self._synchronised_us = local_us
         self._corrections_us += correction_us
@@ -67,21 +67,19 @@ class Clock:
         step_us = min(abs(correction_us) // max(1, rounds), self._round_us // 10_000)
         self.error_us = max(self.error_us, step_us)
         elapsed_us = local_us - self._learnt_us
-        if is_source_calibrated and 2 * (self._baseline_us + elapsed_us) > 3 * self._round_us:
+        if is_source_calibrated and 4 * (self._baseline_us + elapsed_us) > 3 * self._round_us:
             self._baseline_us = max(elapsed_us, min(_BASELINE_US, self._baseline_us + elapsed_us))
             bias_ppb = self.bias_ppb + self._corrections_us * _BILLION // self._baseline_us
             if abs(bias_ppb) <= self._most_bias_ppb:  # More would be a jump, and not a rate.
                 self.bias_ppb = bias_ppb
-            if not self.is_calibrated:
-                self.error_us //= 3
             self._learnt_us, self._corrections_us, self.is_calibrated = local_us, 0, True
 
     def uncertainty_us(self, local_us: int) -> int:
         """Return how far this clock may be from its source's."""
         least_us = self._round_us // 1_000_000  # 1 ppm: the thermometer is not exact.
-        return max(1, self._rounds_since_synchronised(local_us)) * max(self.error_us, least_us)
+        return max(1, self.rounds_since_synchronised(local_us)) * max(self.error_us, least_us)
 
-    def _rounds_since_synchronised(self, local_us: int) -> int:
+    def rounds_since_synchronised(self, local_us: int) -> int:
         return (local_us - self._synchronised_us + self._round_us // 2) // self._round_us
 
     def _anchor(self, local_us: int, network_us: int) -> None:

@@ -94,7 +94,7 @@ class Helping:
             if header.next_slot:
                 ward.slot, ward.frequency = header.next_slot, header.next_frequency
         if is_first:
-            guard_us = _PARENT_GUARD_US + ward.error_us + mac.clock.error_us
+            guard_us = _PARENT_GUARD_US + ward.error_us + 2 * mac.clock.error_us
             ward.repair = link.Repair(ward.node, ward.seat, ward.seats, ward.due_us, guard_us, NEVER_US)
             ward.repair.listen(mac, False)
 

@@ -77,6 +77,10 @@ class Neighbour(Peer):
     def is_base(self) -> bool:
         return self.status is not None and self.status.route.hops == 0
 
+    def shortfall_db(self) -> int:
+        """Return how far its SNR is from having a margin."""
+        return _EDGE_DB + 1 - self.snr // _DB
+
     def route_to(self, base: int) -> bool:
         return self.status is not None and self.status.route.base == base
 

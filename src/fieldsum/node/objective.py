@@ -19,11 +19,13 @@ from fieldsum.protocol.frames import MAX_BUSY, MAX_HELPERS, Status
 
 HOP: Final = 16
 FREE_LOAD: Final = 30
-HOP_LOAD: Final = 22
+HOP_LOAD: Final = 28
 """A branch costs nothing up to the first load, and one more hop if it is heavier by the second."""
 CHILD_WEIGHT: Final = 25
 """Listening for one child, and NACKing it, drains a relay as much as so many sensors' sums."""
 FREE_WEIGHT: Final = 50
+_EDGE_COST: Final = HOP // 2
+_MOST_EDGE_COST: Final = 3 * _EDGE_COST
 _MOST_FEE: Final = 12 * HOP
 SOUND_PRR: Final = 180
 """Above this, in 256ths, a link is as good as its measurement can show."""
@@ -60,6 +62,11 @@ def link_cost(prr: int, helpers: int) -> int:
     shortfall = max(0, SOUND_PRR - prr)
     unhelped = _UNHELPED_HOPS[helpers] if helpers < len(_UNHELPED_HOPS) else 0
     return HOP * (1 + unhelped) + HOP * shortfall * shortfall // (LOSS_SCALE * LOSS_SCALE)
+
+
+def edge_cost(neighbour: Neighbour) -> int:
+    """Return what a link costs for having no margin, since rain will take it first."""
+    return min(_MOST_EDGE_COST, max(0, _EDGE_COST * neighbour.shortfall_db()))
 
 
 def path_cost(status: Status, load: int, is_parent: bool, is_same_root: bool) -> int:

@@ -73,7 +73,7 @@ _NEW_HELPER_COST: Final = HOP
 _ANY_ROOT: Final = 0
 _URGENT_LOAD: Final = 8
 _PUSH_COST: Final = 2 * HOP
-_FRESH_US: Final = 12_000
+_FRESH_ROUNDS: Final = 4
 _PUSH_ROUNDS: Final = 2
 _PARDON_ROUNDS: Final = 24
 _WISH_ROUNDS: Final = 18
@@ -191,7 +191,9 @@ class Routing:
             self._mac.round,
         )
         parent.status, parent.slot = Status(route, place.parent_slot, -1), place.parent_slot
-        self.slot = place.slot
+        self.slot, self.helpers = place.slot, [node for node in place.helpers if node in self._neighbours.all]
+        for node in self.helpers:
+            self._neighbours.all[node].is_recruited = True
         self._children.restore(place.children)
         self.handle(ROUTE_CONFIRMED)
         self.changed_round, self.news, self.is_inviting = self._mac.round + _SETTLING_ROUNDS, 0, False
@@ -270,9 +272,9 @@ class Routing:
         else:
             self.next_slot = 0
 
-    def note_news(self) -> None:
+    def note_news(self, copies: int = 1) -> None:
         """Record that the children, if there are any, should not wait for the next message."""
-        self.news = max(self.news, 1 if self._children.all else 0)
+        self.news = max(self.news, copies if self._children.all else 0)
 
     def note_unanswered(self, neighbour: Neighbour) -> None:
         """Back off from a neighbour that did not answer a join request: others may be asking too."""
@@ -397,11 +399,11 @@ class Routing:
 
     def choose_helpers(self) -> None:
         parent, bits = self.parent, self._neighbours.bits
-        if parent is not None:
+        if parent is not None and self._mac.round >= self.changed_round:
             draw = choice(self._mac.node, self._mac.round, _MOVE + 1, 1 << 16)
             possible = objective.possible_helpers(self._neighbours.good(), parent, bits)
             self.helpers = objective.choose_helpers(self._neighbours.all, possible, self.helpers, self.load(), draw)
-            self._link_cost = objective.link_cost(parent.quality(bits), objective.helper_count(possible))
+            self._link_cost = objective.link_cost(parent.quality(bits), objective.helper_count(possible)) + objective.edge_cost(parent)
 
     def plan_slot(self) -> None:
         """Plan a better slot and frequency, for a round whose beacon will confirm them.
@@ -452,7 +454,7 @@ class Routing:
             if is_same_root:  # Its own figure is the fresher.
                 status.route.peak = self.route.peak
             possible = objective.possible_helpers(good, each, bits)
-            cost = objective.link_cost(prr, objective.helper_count(possible))
+            cost = objective.link_cost(prr, objective.helper_count(possible)) + objective.edge_cost(each)
             kept = len([node for node in self.helpers if possible.get(node) == 2])
             cost += _NEW_HELPER_COST * max(0, min(2, len(self.helpers)) - kept) if self.has_route() else 0
             cost += objective.path_cost(status, load, False, is_same_root)
@@ -509,7 +511,7 @@ class Routing:
 
     def _update_route(self) -> None:
         parent, route, mac = self.parent, self.route, self._mac
-        is_fresh = mac.clock.uncertainty_us(mac.now_us) < _FRESH_US
+        is_fresh = mac.clock.rounds_since_synchronised(mac.now_us) <= _FRESH_ROUNDS
         route.is_calibrated = mac.clock.is_calibrated and is_fresh
         if parent is None or parent.status is None or not self.has_route():
             return

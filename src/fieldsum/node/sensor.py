@@ -20,7 +20,7 @@ from fieldsum.protocol import frames
 from fieldsum.protocol.bitstream import BitReader, MalformedFrameError
 from fieldsum.protocol.frames import Header, Status
 from fieldsum.protocol.hardware import Board, Step
-from fieldsum.protocol.schedule import BASE_COPIES, LEAD_US
+from fieldsum.protocol.schedule import BASE_COPIES, LEAD_US, UPDATE_COPIES
 from fieldsum.protocol.settings import Provisioning
 
 _CONFIRM_ROUNDS: Final = 8
@@ -72,6 +72,10 @@ class Sensor:
                 neighbour = self._control.discover(node)
                 if neighbour is not None:
                     neighbour.assume(percent)
+            for node, slot, seat, seats in place.wards:
+                request = frames.Request(node, slot, link.first_frequency(node))
+                request.seat, request.seats = seat, seats
+                self.helping.enlist(request, mac.clock.error_us)
             self.routing.install(place)
             self._uplink.membership.assume(self.children.members())
         return mac.step()
@@ -359,4 +363,4 @@ class Sensor:
             if self.mac.round + _CONFIRM_ROUNDS > self._confirm_by_round:
                 self._confirm_by_round = _NEVER
             if clock.is_calibrated and not was_calibrated:
-                routing.note_news()
+                routing.note_news(UPDATE_COPIES)

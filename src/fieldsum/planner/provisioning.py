@@ -8,7 +8,7 @@ import numpy as np
 
 from fieldsum.node.neighbours import MAX_NEIGHBOURS
 from fieldsum.planner.plan import NO_AREA, Plan
-from fieldsum.planner.tree import Links, two_way_links
+from fieldsum.planner.tree import Links, choose_helpers, two_way_links
 from fieldsum.protocol.keys import network_key, node_key
 from fieldsum.protocol.payload.grid import Grid
 from fieldsum.protocol.schedule import LONGEST_ROUND_US
@@ -95,13 +95,26 @@ def _first_place(site: Site, plan: Plan, sensor: int) -> Place | None:
     links, parent = _links(site), int(plan.first_parent[sensor])
     rows = slice(*np.searchsorted(links.src, [sensor, sensor + 1]))
     prr = {parent: 0.8} | dict(zip(links.dst[rows].tolist(), links.prr[rows].tolist(), strict=True))
-    best = sorted(prr, key=lambda node: (node != parent, node not in site.bases, -prr[node]))
+    helpers, wards = _first_helpers(site, plan)
+    needed = [parent, *helpers[sensor], *site.bases]
+    best = sorted(prr, key=lambda node: (node != parent, node not in needed, -prr[node]))
     neighbours = [(node, round(100 * prr[node])) for node in best[:MAX_NEIGHBOURS]]
     base, hops = parent, 1
     while plan.first_slot[base] > 0:
         base, hops = int(plan.first_parent[base]), hops + 1
     slots = int(plan.first_slot[parent]), int(plan.first_slot[sensor])
-    return Place(parent, *slots, hops, base, plan.first_children(sensor), neighbours)
+    return Place(parent, *slots, hops, base, plan.first_children(sensor), neighbours, helpers[sensor], wards[sensor])
+
+
+@lru_cache(maxsize=1)
+def _first_helpers(site: Site, plan: Plan) -> tuple[dict[int, list[int]], dict[int, list[tuple[int, int, int, int]]]]:
+    """Return each sensor's helpers in the first tree, and its wards as a `Place` lists them."""
+    helpers = choose_helpers(_links(site), plan.first_parent, plan.first_slot)
+    wards: dict[int, list[tuple[int, int, int, int]]] = {sensor: [] for sensor in helpers}
+    for ward, team in helpers.items():
+        for seat, helper in enumerate(team, 1):
+            wards[helper].append((ward, int(plan.first_slot[ward]), seat, 1 + len(team)))
+    return helpers, wards
 
 
 @lru_cache(maxsize=1)

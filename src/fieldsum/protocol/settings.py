@@ -76,6 +76,8 @@ class Place:
         base: int,
         children: list[tuple[int, int, list[int]]],
         neighbours: list[tuple[int, int]],
+        helpers: list[int],
+        wards: list[tuple[int, int, int, int]],
     ) -> None:
         self.parent = parent
         self.parent_slot = parent_slot
@@ -86,6 +88,9 @@ class Place:
         """Each child's id and slot, and the sensors at or below it."""
         self.neighbours = neighbours
         """Each neighbour's id and packet reception ratio in per cent. The parent is the first."""
+        self.helpers = helpers
+        self.wards = wards
+        """Of each sensor that it helps: the id, the slot, its own seat, and the number of seats."""
 
 
 class Provisioning:
