@@ -125,7 +125,7 @@ class Control:
         self._asked, self._reaches, self._verdicts, self._reach = [], {}, [], _MOST_REACH
         self._told_hops = routing.route.hops
         if routing.has_route():
-            cells = JOIN_CELLS if self._neighbours.any(False) else 1
+            cells = JOIN_CELLS if self._neighbours.count(False) else 1
             self._listen_for_joins(schedule.join_us(mac.node, mac.round), cells, JOIN_CELLS)
         if not (self._scans_left and self._is_forming):
             mac.set_timer(mac.now_us, radio.CHOOSE_PARENT)
@@ -374,7 +374,7 @@ class Control:
     def _invited_hops(self) -> int:
         """Return how many hops of joins it would invite now: the fewer, the heavier its branch."""
         routing = self._routing
-        if not (routing.is_inviting and routing.has_room(True) and self._neighbours.any(False)):
+        if not (routing.is_inviting and routing.has_room(True) and self._neighbours.count(False)):
             return 0
         return min(self._reach, max(1, _MOST_REACH - routing.route.peak // _LOAD_PER_REACH))
 

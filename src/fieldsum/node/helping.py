@@ -17,7 +17,7 @@ from fieldsum.protocol.hardware import NEVER_US
 from fieldsum.protocol.schedule import hint
 
 MAX_WARDS: Final = 7
-_FEWEST_WARDS: Final = 3
+_FEWEST_WARDS: Final = 4
 _WEIGHT_PER_WARD: Final = 22
 _WARD_WEIGHT: Final = 16
 _LEASE_ROUNDS: Final = 6
@@ -96,7 +96,7 @@ class Helping:
         if is_first:
             guard_us = _PARENT_GUARD_US + ward.error_us + 2 * mac.clock.error_us
             ward.repair = link.Repair(ward.node, ward.seat, ward.seats, ward.due_us, guard_us, NEVER_US)
-            ward.repair.listen(mac, False)
+            ward.repair.listen(mac, ward.weight >= 3 * link.MUCH_AT_STAKE)
 
     def answer(self, window: Window, started_us: int, flags: int, held: int, own_weight: int) -> None:
         """Repeat the fragments that it is this helper's turn to."""

@@ -21,6 +21,7 @@ _LEAST_GUARD_US: Final = 1_500
 _WIDEST_GUARD_US: Final = 100_000
 _MISS_GUARD_US: Final = 3_000
 _FIRST_TURNS: Final = 3
+MUCH_AT_STAKE: Final = 24
 _PLAIN_NACKS: Final = 2
 """The first NACKs for one fragment are answered twice, and later ones in every position."""
 
@@ -133,7 +134,8 @@ def turns(seat: int, seats: int, attempt: int, missing: list[int]) -> list[tuple
 class Repair:
     """One seat's windows for the NACKs of one message.
 
-    Most messages need none, so it listens for only its first few turns until it has heard one.
+    Most messages need none. So unless much is at stake, it listens for only its first few turns
+    until it has heard one.
     """
 
     def __init__(self, child: int, seat: int, seats: int, sent_us: int, guard_us: int, last_us: int):
@@ -146,9 +148,9 @@ class Repair:
         """No exchange that ends after this is of use."""
         self._attempt = 0
 
-    def listen(self, mac: Mac, is_asked: bool) -> None:
-        """Open the first windows or, once a NACK has come, all the rest."""
-        schedule, left = mac.schedule, NACKS if is_asked else _FIRST_TURNS
+    def listen(self, mac: Mac, is_wide: bool) -> None:
+        """Open the first few windows, or all that are left."""
+        schedule, left = mac.schedule, NACKS if is_wide else _FIRST_TURNS
         purpose = NACK_FOR_ME if self._seat == CHILD_SEAT else NACK_FOR_WARD
         while left and self._attempt < NACKS:
             attempt = self._attempt = self._attempt + 1

@@ -143,7 +143,7 @@ class Mac:
     def would_deafen(self, from_us: int, until_us: int, peer: int) -> bool:
         """Return whether a child other than `peer` is due to send between these times."""
         for window in self._windows:
-            if window.purpose == CHILD_DATA and window.peer != peer and window.attempt >= 0:
+            if window.purpose == CHILD_DATA and window.peer != peer and window.attempt == 0:
                 ends_us = window.shuts_us + self.schedule.spacing_us // 2
                 if window.listen.start_us < until_us and from_us < ends_us:
                     return True

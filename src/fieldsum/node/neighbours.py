@@ -77,10 +77,6 @@ class Neighbour(Peer):
     def is_base(self) -> bool:
         return self.status is not None and self.status.route.hops == 0
 
-    def shortfall_db(self) -> int:
-        """Return how far its SNR is from having a margin."""
-        return _EDGE_DB + 1 - self.snr // _DB
-
     def route_to(self, base: int) -> bool:
         return self.status is not None and self.status.route.base == base
 
@@ -205,12 +201,10 @@ class Neighbours:
             if has_route and neighbour.is_gone() and neighbour.node not in kept:
                 del self.all[neighbour.node]
 
-    def any(self, has_route: bool) -> bool:
-        """Return whether any neighbour that is still heard has a route, or has none."""
-        for each in self.all.values():
-            if each.status is not None and not each.misses and each.status.route.exists() == has_route:
-                return True
-        return False
+    def count(self, has_route: bool) -> int:
+        """Return how many of the neighbours that are still heard have a route, or have none."""
+        found = [each.status.route.exists() for each in self.all.values() if each.status and not each.misses]
+        return found.count(has_route)
 
     def are_few(self) -> bool:
         return len(self.good()) < _FEW

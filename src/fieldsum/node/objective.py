@@ -24,8 +24,6 @@ HOP_LOAD: Final = 28
 CHILD_WEIGHT: Final = 25
 """Listening for one child, and NACKing it, drains a relay as much as so many sensors' sums."""
 FREE_WEIGHT: Final = 50
-_EDGE_COST: Final = HOP // 2
-_MOST_EDGE_COST: Final = 3 * _EDGE_COST
 _MOST_FEE: Final = 12 * HOP
 SOUND_PRR: Final = 180
 """Above this, in 256ths, a link is as good as its measurement can show."""
@@ -38,6 +36,7 @@ _HELPER_LOADS: Final = (0, 0, 0, 4)
 _BUSY_PENALTY: Final = 3
 _LOYALTY: Final = 40
 """With `_BUSY_PENALTY`, in 256ths of a helper's PRR: how much better another must be."""
+_TOO_BUSY: Final = (8, 8, 8, 6)
 _BOTH_SIDES: Final = 120
 _SURE: Final = 4
 _MOST_RECRUITS: Final = 3
@@ -61,12 +60,8 @@ def child_fee(weight_: int) -> int:
 def link_cost(prr: int, helpers: int) -> int:
     shortfall = max(0, SOUND_PRR - prr)
     unhelped = _UNHELPED_HOPS[helpers] if helpers < len(_UNHELPED_HOPS) else 0
-    return HOP * (1 + unhelped) + HOP * shortfall * shortfall // (LOSS_SCALE * LOSS_SCALE)
-
-
-def edge_cost(neighbour: Neighbour) -> int:
-    """Return what a link costs for having no margin, since rain will take it first."""
-    return min(_MOST_EDGE_COST, max(0, _EDGE_COST * neighbour.shortfall_db()))
+    loss = HOP * shortfall * shortfall // (LOSS_SCALE * LOSS_SCALE)
+    return HOP * (1 + unhelped) + loss + loss * loss // HOP
 
 
 def path_cost(status: Status, load: int, is_parent: bool, is_same_root: bool) -> int:
@@ -114,7 +109,11 @@ def choose_helpers(
         score += _LOYALTY + draw % _LOYALTY if node in present else 0
         scores.append((-score - _BOTH_SIDES * sides, node))
     wanted = len([least for least in _HELPER_LOADS[:MAX_HELPERS] if load >= least])
-    chosen = [node for _, node in sorted(scores)[:wanted]]
+    chosen: list[int] = []
+    for _, node in sorted(scores)[:wanted]:
+        status = table[node].status
+        if status is None or status.busy < _TOO_BUSY[len(chosen)]:
+            chosen.append(node)
     new = [node for node in chosen if node not in present]
     seated = [node if node in chosen else new.pop(0) if new else -1 for node in present]
     return [node for node in seated if node >= 0] + new

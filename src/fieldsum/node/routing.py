@@ -67,7 +67,8 @@ _MOST_MOVES_PERCENT: Final = 60
 _SCATTER: Final = 2 * HOP
 _OVERLOADED_PEAK: Final = 200
 _WAVE_ROUNDS: Final = 3
-_FIRST_PEAK: Final = 150
+_CROWD: Final = 2
+_FIRST_PEAK: Final = 170
 _PEAK_STEP: Final = 8
 _NEW_HELPER_COST: Final = HOP
 _ANY_ROOT: Final = 0
@@ -313,7 +314,7 @@ class Routing:
     def begin_round(self) -> None:
         mac = self._mac
         self.is_inviting = self.is_inviting and mac.round <= self.changed_round + _PUSH_ROUNDS
-        self._offers = self._offers + 1 if self.state == DETACHED and self._neighbours.any(True) else 0
+        self._offers = self._offers + 1 if self.state == DETACHED and self._neighbours.count(True) else 0
         is_missing = any([child.misses for child in self._children.all])
         if is_missing and mac.round <= self._pushed_round + _PUSH_ROUNDS:
             self._announce()
@@ -403,7 +404,7 @@ class Routing:
             draw = choice(self._mac.node, self._mac.round, _MOVE + 1, 1 << 16)
             possible = objective.possible_helpers(self._neighbours.good(), parent, bits)
             self.helpers = objective.choose_helpers(self._neighbours.all, possible, self.helpers, self.load(), draw)
-            self._link_cost = objective.link_cost(parent.quality(bits), objective.helper_count(possible)) + objective.edge_cost(parent)
+            self._link_cost = objective.link_cost(parent.quality(bits), objective.helper_count(possible))
 
     def plan_slot(self) -> None:
         """Plan a better slot and frequency, for a round whose beacon will confirm them.
@@ -441,12 +442,14 @@ class Routing:
         good, bits, table = self._neighbours.good(), self._neighbours.bits, self._neighbours.all
         worst = _FIRST_LINK_COST << max(0, min(8, self._offers - 1))
         room, found = self._room(), []
+        is_crowd = self.state == DETACHED and self._neighbours.count(False) >= _CROWD
         for each in table.values():
             status = each.status
             if status is None or not self._may_ask(each, status, is_urgent) or each.node in members:
                 continue
             prr = each.quality(bits)
-            if self.state == DETACHED and status.route.peak > _FIRST_PEAK + _PEAK_STEP * self._offers:
+            is_new_load = is_crowd and (status.route.base != self.route.base or self.route.hops == MAX_HOPS)
+            if is_new_load and status.route.peak > _FIRST_PEAK + _PEAK_STEP * self._offers:
                 continue
             if not prr or (self.state == DETACHED and objective.link_cost(prr, 3) > worst):
                 continue
@@ -454,7 +457,7 @@ class Routing:
             if is_same_root:  # Its own figure is the fresher.
                 status.route.peak = self.route.peak
             possible = objective.possible_helpers(good, each, bits)
-            cost = objective.link_cost(prr, objective.helper_count(possible)) + objective.edge_cost(each)
+            cost = objective.link_cost(prr, objective.helper_count(possible))
             kept = len([node for node in self.helpers if possible.get(node) == 2])
             cost += _NEW_HELPER_COST * max(0, min(2, len(self.helpers)) - kept) if self.has_route() else 0
             cost += objective.path_cost(status, load, False, is_same_root)
@@ -481,9 +484,9 @@ class Routing:
         if not is_urgent:
             return status.has_room and each is not parent and each.misses < 2
         if self.has_route() and parent is not None:
-            if parent.node in (each.node, status.parent):
-                return False
-            return not parent.is_base() or theirs.hops <= 1 or theirs.base != mine.base
+            if parent.is_base():  # Another root will refuse if it too has lost the base.
+                return each is not parent and (theirs.hops <= 1 or theirs.base != mine.base)
+            return parent.node not in (each.node, status.parent)
         return self._is_feasible(theirs)
 
     def _is_feasible(self, route: Route) -> bool:
@@ -501,6 +504,10 @@ class Routing:
     def _move_to(self, slot: int) -> None:
         # A later slot leaves some hour one message short, and the update makes up for it.
         self.news = max(self.news, 1 if slot < self.slot else 0)
+        if slot not in (self.slot, self.next_slot) and self.load() >= _URGENT_LOAD:
+            for node in self.helpers:  # They must be told at once.
+                if node in self._neighbours.all:
+                    self._neighbours.all[node].is_recruited = False
         self.slot, self.next_slot = slot, 0
         if self._children.push(slot):
             self._pushed_round = self._mac.round

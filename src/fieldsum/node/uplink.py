@@ -63,7 +63,7 @@ class Uplink:
     def await_nacks(self, sent_us: int, guard_us: int, deadline_us: int) -> None:
         mac = self._mac
         self._repair = link.Repair(mac.node, link.CHILD_SEAT, self.seats, sent_us, guard_us, deadline_us)
-        self._repair.listen(mac, False)
+        self._repair.listen(mac, 2 * len(self._members) >= link.MUCH_AT_STAKE)
 
     def answer(self, attempt: int, started_us: int, flags: int, held: int) -> None:
         """Send what a NACK asks for. Helpers cannot if it wants a message that they never heard."""

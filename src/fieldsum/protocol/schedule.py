@@ -51,8 +51,8 @@ _MESSAGE_US: Final = 1_000_000
 _LONGEST_JOIN_BYTES: Final = 16
 _JOIN_BYTES: Final = 10
 _CELL_MARGIN_US: Final = 10_000
-_GAP_PERMILLE: Final = 17
-_ROOT_SLOTS: Final = 32
+_GAP_PERMILLE: Final = 16
+_ROOT_SLOTS: Final = 48
 """A base hears all its children, so they spread over this many slots."""
 _TIME, _FREQUENCY, _RETRY, _JOIN, _BEACON, _UPDATE, _HINT, _GAP, _CHOICE = range(1, 10)
 
