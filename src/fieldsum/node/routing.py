@@ -499,7 +499,7 @@ class Routing:
     def _move_to(self, slot: int) -> None:
         # A later slot leaves some hour one message short, and the update makes up for it.
         self.news = max(self.news, 1 if slot < self.slot else 0)
-        self.slot, self.next_slot = slot, 0
+        self.slot, self.next_slot = min(slot, LAST_SLOT), 0
         if self._children.push(slot):
             self._pushed_round = self._mac.round
             self._announce()
