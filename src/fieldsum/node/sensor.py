@@ -146,6 +146,8 @@ class Sensor:
             routing.note_silence(self._awaited)
         mac.round, self._probes_uc, self._awaited = round_, 0, 0
         is_doubted = round_ > self._confirm_by_round
+        if is_doubted:
+            routing.handle(states.ROUTE_LOST)
         if routing.state == states.DETACHED and (
             is_doubted or mac.clock.uncertainty_us(mac.now_us) > _LOST_CLOCK_US
         ):
@@ -304,7 +306,9 @@ class Sensor:
             return
         if body[0] == frames.ANSWER:
             status, verdict = frames.decode_answer(body, mac.node, mac.round)
-            self._note_status(neighbour, status, started_us - window.expected_us)
+            # A base times its answer by the request, so that says nothing of this sensor's clock.
+            known_us = started_us - window.expected_us if status.route.hops else None
+            self._note_status(neighbour, status, known_us)
             self._control.hear_answer(neighbour, verdict)
             return
         mac.close_windows(radio.UPDATE, neighbour.node)
@@ -337,9 +341,10 @@ class Sensor:
         self._note_status(neighbour, beacon.status, late_us)
         self._control.note_gossip(beacon.gossip)
 
-    def _note_status(self, neighbour: Neighbour, status: Status, late_us: int) -> None:
+    def _note_status(self, neighbour: Neighbour, status: Status, late_us: int | None) -> None:
         neighbour.status, neighbour.slot, neighbour.frequency = status, status.slot, status.frequency
-        self._note_time(neighbour, late_us)
+        if late_us is not None:
+            self._note_time(neighbour, late_us)
         self.children.note_status(neighbour.node, status)
         if neighbour is self.routing.parent:
             self._aggregator.set_feedback(status.feedback)
