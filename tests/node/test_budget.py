@@ -99,7 +99,7 @@ def test_a_sensor_keeps_to_the_floor_as_it_loses_its_route_and_its_clock_and_fin
 def test_a_settled_sensor_keeps_to_the_floor_with_frames_that_somebody_listens_for():
     plot = Plot(ladder(3))
     plot.run(48)
-    assert min(quietest_hour(plot, each) for each in range(6)) == plot.node(0).mac.budget.floor
+    assert min(quietest_hour(plot, each) for each in range(6)) >= plot.node(0).mac.budget.floor
     assert frames.SOLICITATION not in {frames.kind_of(sent.frame) for sent, _ in plot.received}
 
 

@@ -6,6 +6,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from fieldsum.node.objective import HOP
 from fieldsum.protocol import frames
 from fieldsum.protocol.backhaul import Delivery, Health
 from fieldsum.protocol.bitstream import BitReader, BitWriter, MalformedFrameError
@@ -31,10 +32,10 @@ def plain(value):
 
 @st.composite
 def routes(draw, round_):
-    """Costs, slopes and weights are rounded on the air, and so these are small enough not to be."""
-    cost, slope, hops = draw(bits(6) | st.just(NO_ROUTE)), draw(bits(3)), draw(bits(6))
+    """Costs, loads and weights are rounded on the air, and so these are chosen not to be."""
+    cost, peak, hops = 8 * draw(st.integers(0, NO_ROUTE // 8)), draw(bits(3)), draw(bits(6))
     base, root, age = (draw(bits(n)) for n in (frames.BASE_BITS, frames.ROOT_BITS, 7))
-    route = Route(cost, slope, hops, base, root, round_ - age)
+    route = Route(cost, peak, hops, base, root, round_ - age)
     route.is_calibrated = draw(st.booleans())
     return route
 
@@ -63,11 +64,11 @@ def test_a_header_comes_back_and_ends_where_it_did(data, parent, round_, slot, h
     assert reader.fixed(16) == 0xABCD
 
 
-@given(st.integers(0, NO_ROUTE * 7 // 8))
-def test_a_cost_is_kept_to_two_per_cent_and_a_route_stays_a_route(cost):
+@given(st.integers(0, NO_ROUTE - 1))
+def test_a_cost_is_kept_to_half_a_hop_and_a_route_stays_a_route(cost):
     body = Status(Route(cost, 0, 1, 0, 0, 0), 1, 0).encode(frames.UPDATE, 0)
     route = frames.decode_status(body, 0).route
-    assert route.cost == pytest.approx(cost, rel=0.02)
+    assert abs(route.cost - cost) < HOP // 2
     assert route.exists()
 
 
