@@ -49,7 +49,10 @@ def test_a_burst_of_messages_is_noticed(plot):
 
 
 def test_a_quiet_hour_is_noticed_though_the_median_holds(plot):
-    logs = [replace(log, time_s=log.time_s[log.sender > 0], sender=log.sender[log.sender > 0]) for log in plot.logs]
+    logs = [
+        replace(log, time_s=log.time_s[log.sender > 0], sender=log.sender[log.sender > 0])
+        for log in plot.logs
+    ]
     checks.messages_are_even(plot.site, plot.world, logs)
     with pytest.raises(BrokenPromiseError, match="promise 5"):
         checks.messages_are_bounded(plot.site, plot.world, logs)

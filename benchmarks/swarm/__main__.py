@@ -8,7 +8,7 @@ import argparse
 import sys
 import time
 import traceback
-from collections import Counter, defaultdict
+from collections import Counter
 from multiprocessing import get_context
 from pathlib import Path
 
@@ -21,9 +21,6 @@ native.use_if_built()
 from benchmarks.swarm import worlds  # noqa: E402
 from benchmarks.swarm.checks import BrokenPromiseError  # noqa: E402
 from benchmarks.swarm.trial import Outcome, replay_command, run_seed  # noqa: E402
-
-ROUNDS_S = (600, 900, 1800, 3600)
-"""Totals are given apart, since long rounds leave few spare messages in an hour."""
 
 
 def describe(site):
@@ -47,18 +44,17 @@ def attempt(seed):
 
 def run_many(seeds, jobs, minutes):
     """Print each failure as it comes, and then the totals. Return whether any seed failed."""
-    outcomes, until_s = defaultdict(list), time.monotonic() + 60 * minutes
+    outcomes, until_s = [], time.monotonic() + 60 * minutes
     with get_context("fork").Pool(jobs) as pool:
         for seed, outcome in pool.imap(attempt, seeds):
-            site = worlds.draw(seed)[0]
-            outcomes[min(each for each in ROUNDS_S if site.round_s <= each)].append(outcome)
+            outcomes.append(outcome)
             if not isinstance(outcome, Outcome):
+                site = worlds.draw(seed)[0]
                 print(f"{replay_command(seed)}  # {describe(site)}; {outcome}", flush=True)
             if time.monotonic() > until_s:
                 break
-    for round_s in sorted(outcomes):
-        print(f"Rounds of up to {round_s} s: {summary(outcomes[round_s])}")
-    return any(isinstance(outcome, str) for each in outcomes.values() for outcome in each)
+    print(summary(outcomes))
+    return any(isinstance(outcome, str) for outcome in outcomes)
 
 
 def summary(outcomes):

@@ -90,7 +90,7 @@ def messages_are_even(site, world, logs):
 
 
 def messages_are_bounded(site, world, logs):
-    """Promise 5 whoever the median is: no sensor's hour holds three times another's, at any time."""
+    """Promise 5 whoever the median is: no hour of a sensor holds over three times any other."""
     time_s = np.concatenate([log.time_s for log in logs])
     sender = np.concatenate([log.sender for log in logs])
     outages, quiet, busy = list(_outages(site, world)), [], []

@@ -38,7 +38,9 @@ class Plot(Trial):
 
     def fault(self, kind, *nodes, rounds=np.inf, after_s=1, **details):
         """Start a fault just after the next round begins."""
-        fault = Fault(kind, self.field.now_s + after_s, nodes, rounds * self.site.round_s, **details)
+        fault = Fault(
+            kind, self.field.now_s + after_s, nodes, rounds * self.site.round_s, **details
+        )
         self.field.add_fault(fault)
         object.__setattr__(self.world, "faults", (*self.world.faults, fault))
 

@@ -60,7 +60,9 @@ def test_extra_messages_do_not_crowd_out_the_message_of_a_sensor_that_keeps_its_
     rounds = range(4 * HOUR_US // schedule.round_us)
     events = [(round(hours * HOUR_US), "burst") for hours in bursts]
     events += [(schedule.data_us(node, slot, each), "message") for each in rounds]
-    events += [(schedule.beacon_us(node, each), "beacon") for each in rounds if has_beacon(node, each)]
+    events += [
+        (schedule.beacon_us(node, each), "beacon") for each in rounds if has_beacon(node, each)
+    ]
     budget = Budget(schedule)
     for at_us, kind in sorted(events):
         assert kind == "burst" or budget.spend(at_us, 0, 50_000, SCHEDULED), kind

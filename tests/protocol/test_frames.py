@@ -89,7 +89,9 @@ def test_a_beacon_comes_back_and_on_a_short_frame_keeps_its_status(data, sender,
 @given(st.data(), IDS, ROUNDS, st.integers(frames.REFUSED, frames.ALREADY_A_CHILD))
 def test_updates_and_answers_come_back(data, node, round_, verdict):
     status = data.draw(statuses(round_))
-    assert plain(frames.decode_status(status.encode(frames.UPDATE, round_), round_)) == plain(status)
+    assert plain(frames.decode_status(status.encode(frames.UPDATE, round_), round_)) == plain(
+        status
+    )
     for verdicts, expected in (([(node, verdict)], verdict), ([], -1)):
         got = frames.decode_answer(frames.encode_answer(status, round_, verdicts), node, round_)
         assert (plain(got[0]), got[1]) == (plain(status), expected)

@@ -1,4 +1,3 @@
-from dataclasses import replace
 
 from fieldsum.site.weaknesses import Connectivity
 from tests.site.layouts import grid, line, placed

@@ -43,13 +43,17 @@ def test_a_base_remembers_children_that_were_in_no_plan():
 
 
 def wrong(checkpoint):
-    readings = [Recovered(r.round, r.channel, r.ids, r.low[::-1], r.high[::-1]) for r in checkpoint.readings]
+    readings = [
+        Recovered(r.round, r.channel, r.ids, r.low[::-1], r.high[::-1]) for r in checkpoint.readings
+    ]
     roots = [(node, slot + 9, members[5:]) for node, slot, members in checkpoint.roots]
     return checkpoint._replace(roots=roots, readings=readings)
 
 
 def from_the_future(checkpoint):
-    readings = [Recovered(r.round + 800, r.channel, r.ids, r.low, r.high) for r in checkpoint.readings]
+    readings = [
+        Recovered(r.round + 800, r.channel, r.ids, r.low, r.high) for r in checkpoint.readings
+    ]
     return checkpoint._replace(round=checkpoint.round + 800, readings=readings)
 
 

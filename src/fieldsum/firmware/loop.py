@@ -26,7 +26,8 @@ class Hardware(Board, Protocol):
         """Sleep until `wake_us`, with the receiver on in these windows only, and return None.
 
         If a frame with a good CRC ends first, return when it started, its bytes, and its SNR in
-        whole dB. A frame that is still arriving at `wake_us` must not be dropped: the next call returns it.
+        whole dB. A frame that is still arriving at `wake_us` must not be dropped: the next call
+        returns it.
         """
 
     def restart(self) -> None:

@@ -95,7 +95,16 @@ def _link_costs(count: int, links: Links) -> Floats:
 
 
 @numba.njit(cache=True)
-def _improve(parent: Ints, order: Ints, starts: Ints, dst: Ints, cost: Floats, room: Ints, fees: Floats, prices: Floats) -> None:
+def _improve(
+    parent: Ints,
+    order: Ints,
+    starts: Ints,
+    dst: Ints,
+    cost: Floats,
+    room: Ints,
+    fees: Floats,
+    prices: Floats,
+) -> None:
     """Give each sensor in turn its best parent. `prices` are summed over a root's load."""
     load, children = np.zeros(len(parent)), np.zeros(len(parent))
     uplink = np.zeros(len(parent))

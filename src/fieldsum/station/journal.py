@@ -122,7 +122,9 @@ class _Checkpoints:
         self._journal = journal
 
     def __setitem__(self, place: int, record: bytes) -> None:
-        self._journal._run("REPLACE INTO checkpoints (rowid, data) VALUES (?, ?)", place, _sealed(record))
+        self._journal._run(
+            "REPLACE INTO checkpoints (rowid, data) VALUES (?, ?)", place, _sealed(record)
+        )
 
     def values(self) -> Iterator[bytes]:
         """Yield those that can be read: a base can start without any."""
