@@ -508,7 +508,7 @@ class Routing:
             for node in self.helpers:  # They must be told at once.
                 if node in self._neighbours.all:
                     self._neighbours.all[node].is_recruited = False
-        self.slot, self.next_slot = slot, 0
+        self.slot, self.next_slot = min(slot, LAST_SLOT), 0
         if self._children.push(slot):
             self._pushed_round = self._mac.round
             self._announce()
