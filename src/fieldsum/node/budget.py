@@ -24,8 +24,8 @@ IMPORTANT: Final = 2
 USEFUL: Final = 4
 OPTIONAL: Final = 6
 
-FEWEST_EXTRAS: Final = 4
-_LIGHT_LOAD: Final = 8
+FEWEST_EXTRAS: Final = 6
+_LIGHT_LOAD: Final = 2
 _MARGIN_US: Final = 1_000_000
 """For the crystal's error. The floor and the cap both hold over an hour that is this much longer."""
 _SCHEDULED_TOKENS: Final = 2

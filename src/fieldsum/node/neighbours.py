@@ -23,9 +23,9 @@ _EDGE_DB: Final = -3
 """Under this SNR a link is near its edge."""
 _PRR_PER_DB: Final = 24
 _PRIOR_SAMPLES: Final = 6
-_MEMORY: Final = 24
+_MEMORY: Final = 16
 """The samples after which an estimate becomes a moving average."""
-_SNR_MEMORY: Final = 8
+_SNR_MEMORY: Final = 4
 _DB: Final = 16
 _BLOCKED_MISSES: Final = 4
 """A good link loses so many beacons in a row once in 300 times."""
@@ -107,7 +107,7 @@ class Neighbour(Peer):
 
     def note_sent(self, is_heard: bool) -> None:
         """Take what a parent said of a first attempt."""
-        self._sent_samples = min(self._sent_samples + 1, 2 * _MEMORY)
+        self._sent_samples = min(self._sent_samples + 1, _MEMORY)
         self._sent_ratio += (
             (_DB * ONE if is_heard else 0) - self._sent_ratio
         ) // self._sent_samples
@@ -126,9 +126,7 @@ class Neighbour(Peer):
         inbound = self.inbound()
         guess = inbound if self.lists(bits) else inbound * _UNLISTED_PERCENT // 100
         samples = self._sent_samples
-        outbound = (guess * 2 * _PRIOR_SAMPLES + self._sent_ratio * samples // _DB) // (
-            2 * _PRIOR_SAMPLES + samples
-        )
+        outbound = (guess * _PRIOR_SAMPLES + self._sent_ratio * samples // _DB) // (_PRIOR_SAMPLES + samples)
         return (3 * min(inbound, outbound) + max(inbound, outbound)) // 4
 
     def lists(self, bits: list[int]) -> bool:

@@ -67,6 +67,7 @@ _MOST_MOVES_PERCENT: Final = 60
 _SCATTER: Final = 2 * HOP
 _OVERLOADED_PEAK: Final = 200
 _WAVE_ROUNDS: Final = 3
+_FAILING_PRR: Final = 135
 _CROWD: Final = 2
 _FIRST_PEAK: Final = 170
 _PEAK_STEP: Final = 8
@@ -169,7 +170,7 @@ class Routing:
     def needed(self) -> list[int]:
         """Return the neighbours whose next beacon it must hear."""
         table = self._neighbours.all
-        nodes = [node for node in self.helpers if node in table and (table[node].recruits or table[node].misses)]
+        nodes = [node for node in self.helpers if node in table and (table[node].recruits or table[node].misses or self.load() >= _URGENT_LOAD)]
         nodes += [child.node for child in self._children.all if child.misses]
         return nodes + [self.watched, self.parent.node if self.parent else -1]  # noqa: RUF005
 
@@ -306,7 +307,10 @@ class Routing:
 
     def is_overloaded(self) -> bool:
         """Return whether its path is so dear that readings are probably being dropped on it."""
-        return self.has_route() and self.route.peak > _OVERLOADED_PEAK
+        return self.has_route() and (self.route.peak > _OVERLOADED_PEAK or self._is_link_failing())
+
+    def _is_link_failing(self) -> bool:
+        return self.parent is not None and self.parent.quality(self._neighbours.bits) < _FAILING_PRR
 
     def wants_ack(self) -> bool:
         return self.misses >= (1 if self.load() >= 2 * _URGENT_LOAD else _ASK_FOR_ACK)
@@ -352,13 +356,16 @@ class Routing:
         if self.state != ATTACHED or parent is None or parent.status is None:
             found = [each for _, each in self._ranked(True)]
             return found or ([parent] if parent is not None and self.has_route() else [])
-        if not (has_beacon(mac.node, mac.round) and mac.round >= self.changed_round + _SETTLING_ROUNDS):
+        is_failing = self._is_link_failing()
+        if not ((is_failing or has_beacon(mac.node, mac.round)) and mac.round >= self.changed_round + _SETTLING_ROUNDS):
             return []
         ranked = self._ranked(False) if mac.budget.allows(mac.now_us, IMPORTANT) else []
         watched, self.watched = self.watched, -1
         if not ranked:
             return []
         cost, best = ranked[0]
+        if is_failing:
+            self.choose_helpers()
         self._update_route()
         parent.status.route.peak = self.route.peak if not parent.is_base() else 0
         present = self._link_cost + objective.path_cost(parent.status, self.load(), True, True)
@@ -366,13 +373,13 @@ class Routing:
         # Many see the same gain at once, so each moves only with a chance in proportion to it.
         percent = min(_MOST_MOVES_PERCENT, _MOVE_GAIN * gain // present)
         is_wishing = mac.round < self._wished_until_round
-        is_drawn = is_wishing or watched == best.node or choice(mac.node, mac.round, _MOVE, 100) < percent
+        is_drawn = is_failing or is_wishing or watched == best.node or choice(mac.node, mac.round, _MOVE, 100) < percent
         if gain <= 0 or not is_drawn:
             return []
         if best.heard_round < mac.round - BEACON_ROUNDS:
             self.watched = best.node
             return []
-        if self._room() > best.slot + mac.schedule.least_gap:
+        if self._room() > best.slot + mac.schedule.least_gap or (is_failing and is_wishing and mac.round + _WISH_ROUNDS > self._wished_until_round + 4):
             return [best]
         self._wished_slot = best.slot + mac.schedule.least_gap + 1
         if not is_wishing:
