@@ -38,6 +38,7 @@ and are not in this repository. `fieldsum example` writes worlds of our own in t
 ## The store
 
 - [A base and its journal](a-base-and-its-journal.md): on disk before the ack, for as long as the backhaul is down.
+- [Restarting a base](restarting-a-base.md): its last rounds of readings rebuild the forecasts, so a short outage costs no round.
 - [The start gate](the-start-gate.md): why a member with an old disk cannot lose a write.
 - [Calling an election](calling-an-election.md): members do not wait out the server's own timer when a leader is lost.
 - [Losing derived data](losing-derived-data.md): a power cut can empty a stream, and the members then replace it.
