@@ -68,6 +68,7 @@ _SCATTER: Final = 2 * HOP
 _OVERLOADED_PEAK: Final = 200
 _WAVE_ROUNDS: Final = 3
 _FAILING_PRR: Final = 135
+_NIMBLE_LOAD: Final = 40
 _CROWD: Final = 2
 _FIRST_PEAK: Final = 170
 _PEAK_STEP: Final = 8
@@ -87,7 +88,8 @@ _OTHER_BASE_COST: Final = 2 * HOP
 _FIRST_LINK_COST: Final = 3 * HOP
 """The worst link that a detached sensor takes at once. Each round of waiting doubles it."""
 _NEWS_PERCENT: Final = 20
-_NEWS_LOAD: Final = 8
+_NEWS_RESERVE: Final = IMPORTANT
+_NEWS_LOAD: Final = 4
 """A lighter relay's children can wait for its next message to learn that the cost has changed."""
 _COPIED_LOAD: Final = 4
 """From this load, an update on which the subtree's readings depend is sent twice."""
@@ -245,7 +247,7 @@ class Routing:
             self._update_route()
             change = abs(self.route.peak - self._told_peak)
             is_large = 100 * change > _NEWS_PERCENT * (self._told_peak + objective.FREE_LOAD)
-            if is_large and self.load() >= _NEWS_LOAD and mac.budget.allows(mac.now_us, OPTIONAL):
+            if is_large and self.load() >= _NEWS_LOAD and mac.budget.allows(mac.now_us, _NEWS_RESERVE):
                 self.note_news()
 
     def note_acknowledged(self) -> None:
@@ -339,7 +341,7 @@ class Routing:
         parent = self.parent
         if self.state == PROBING and parent is not None and self.misses >= _LEAVE:
             others = [each for each in self.candidates() if each is not parent]
-            if self.misses >= _GIVE_UP or not others:
+            if self.misses >= (_LEAVE + 1 if parent.is_base() else _GIVE_UP) or not others:
                 if parent.is_base():  # Another root may have heard it for a round longer.
                     self.route.root, self.route.round = _ANY_ROOT, self.route.round + 1
                 self.handle(ROUTE_LOST)
@@ -373,7 +375,8 @@ class Routing:
         # Many see the same gain at once, so each moves only with a chance in proportion to it.
         percent = min(_MOST_MOVES_PERCENT, _MOVE_GAIN * gain // present)
         is_wishing = mac.round < self._wished_until_round
-        is_drawn = is_failing or is_wishing or watched == best.node or choice(mac.node, mac.round, _MOVE, 100) < percent
+        is_clear = self.route.peak > _OVERLOADED_PEAK and self.load() <= _NIMBLE_LOAD and 2 * cost < present
+        is_drawn = is_clear or is_failing or is_wishing or watched == best.node or choice(mac.node, mac.round, _MOVE, 100) < percent
         if gain <= 0 or not is_drawn:
             return []
         if best.heard_round < mac.round - BEACON_ROUNDS:
