@@ -7,8 +7,9 @@ link                        a message, its NACKs and its repeats, as all three p
 uplink, children, helping   those parties: the child, the parent and a helper
 aggregator                  the readings and sums inside a message
 neighbours                  link estimation
-routing, objective          the state machine, and which parent and helpers are best
-control                     join requests, beacons and updates
+routing                     the state machine: its parent, slot, frequency and helpers
+selection, objective        when to change parent, and which parent and helpers are best
+beacons, joining, updates   the control phase: what neighbours and children are told and asked
 search                      finding the time
 upkeep                      the charge meter, health reports and the flash
 """

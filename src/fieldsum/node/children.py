@@ -52,8 +52,7 @@ class Children:
         self.all: list[Child] = []
         self.reports: list[HealthReport] = []
         """Heard and not yet passed on."""
-        self.has_loop = False
-        """A child's message has listed this node itself."""
+        self._has_loop = False
         self._mac = mac
         self._consume = consume
         self._deadline_us = 0
@@ -127,10 +126,15 @@ class Children:
             members = set()
             for each in lists:
                 members.update(each)
-            self.has_loop = self._mac.node in members
+            self._has_loop = self._mac.node in members
             members.add(self._mac.node)
             self._lists, self._members = lists, sorted(members)[:MAX_MEMBERS]
         return self._members
+
+    def has_loop(self) -> bool:
+        """Return whether a child's message has listed this node itself."""
+        self.members()
+        return self._has_loop
 
     def open_round(self, deadline_us: int) -> None:
         """Listen for each child's message. Nothing that ends after the deadline is of use."""

@@ -16,15 +16,17 @@ from fieldsum.protocol.frames import Beacon, Request
 from fieldsum.protocol.hardware import NEVER_US
 from fieldsum.protocol.schedule import hint
 
-MAX_WARDS: Final = 7
+_MOST_WARDS: Final = 7
 _FEWEST_WARDS: Final = 4
 _WEIGHT_PER_WARD: Final = 22
+"""A leaf takes the most wards, and a relay one fewer for so much weight."""
 _WARD_WEIGHT: Final = 16
 _LEASE_ROUNDS: Final = 6
+"""A ward that is not heard for so long is given up."""
 _PARENT_GUARD_US: Final = 1_500
 """How far a ward's parent's clock may be from the ward's."""
 _HEAVY_WEIGHT: Final = 64
-"""A ward that carries this much is helped even from the last of the budget."""
+"""A helper of this weight keeps half its budget for itself, but for a ward twice as heavy."""
 
 
 def helper_hint(helper: int, ward: int) -> int:
@@ -43,7 +45,7 @@ class Ward(Inbound):
 class Helping:
     def __init__(self, mac: Mac) -> None:
         self.wards: dict[int, Ward] = {}
-        self.most_wards = MAX_WARDS
+        self.most_wards = _MOST_WARDS
         self._mac = mac
 
     def note_beacon(self, beacon: Beacon, error_us: int) -> None:
@@ -73,7 +75,7 @@ class Helping:
     def open_round(self, own_weight: int) -> None:
         """Listen for each ward's message, unless a child's is due at the same time."""
         mac, schedule = self._mac, self._mac.schedule
-        self.most_wards = max(_FEWEST_WARDS, MAX_WARDS - own_weight // _WEIGHT_PER_WARD)
+        self.most_wards = max(_FEWEST_WARDS, _MOST_WARDS - own_weight // _WEIGHT_PER_WARD)
         for ward in [self.wards[node] for node in sorted(self.wards)]:
             at_us = mac.clock.local_us(schedule.data_us(ward.node, ward.slot, mac.round))
             ward.misses, ward.fragments = ward.misses + 1, {}
@@ -95,10 +97,14 @@ class Helping:
                 ward.slot, ward.frequency = header.next_slot, header.next_frequency
         if is_first:
             guard_us = _PARENT_GUARD_US + ward.error_us + 2 * mac.clock.error_us
-            ward.repair = link.Repair(ward.node, ward.seat, ward.seats, ward.due_us, guard_us, NEVER_US)
+            ward.repair = link.Repair(
+                ward.node, ward.seat, ward.seats, ward.due_us, guard_us, NEVER_US
+            )
             ward.repair.listen(mac, ward.weight >= 3 * link.MUCH_AT_STAKE)
 
-    def answer(self, window: Window, started_us: int, flags: int, held: int, own_weight: int) -> None:
+    def answer(
+        self, window: Window, started_us: int, flags: int, held: int, own_weight: int
+    ) -> None:
         """Repeat the fragments that it is this helper's turn to."""
         mac, ward, schedule = self._mac, self.wards.get(window.peer), self._mac.schedule
         if ward is None or flags:
@@ -106,7 +112,8 @@ class Helping:
             return
         ward.repair.listen(mac, True)
         missing = [index for index in range(ward.count) if not held >> index & 1]
-        reserve = IMPORTANT if ward.weight >= 2 * own_weight else OPTIONAL if own_weight > _HEAVY_WEIGHT else USEFUL
+        reserve = OPTIONAL if own_weight > _HEAVY_WEIGHT else USEFUL
+        reserve = IMPORTANT if ward.weight >= 2 * own_weight else reserve
         for position, index in link.turns(ward.seat, ward.seats, window.attempt, missing):
             at_us = started_us + schedule.reply_us + position * schedule.spacing_us
             frame = ward.fragments.get(index)

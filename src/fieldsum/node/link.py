@@ -17,11 +17,13 @@ COPY: Final = -1
 """The attempt that is sent unasked, by a sensor that has had little else to send."""
 CHILD_SEAT: Final = 0
 """A child's helpers have the seats after it."""
+STRANGER_GUARD_US: Final = 8_000
 _LEAST_GUARD_US: Final = 1_500
 _WIDEST_GUARD_US: Final = 100_000
 _MISS_GUARD_US: Final = 3_000
 _FIRST_TURNS: Final = 3
 MUCH_AT_STAKE: Final = 24
+"""A link's parties listen for every NACK if its load is about this, and else for the first few."""
 _PLAIN_NACKS: Final = 2
 """The first NACKs for one fragment are answered twice, and later ones in every position."""
 
@@ -29,6 +31,11 @@ _PLAIN_NACKS: Final = 2
 def first_frequency(node: int) -> int:
     """Return the frequency on which a sensor sends until it has found a better one."""
     return hint(node, 0, frames.FREQUENCY_BITS)
+
+
+def stranger_guard_us(mac: Mac) -> int:
+    """Return how early or late a frame may be, from a node whose clock this one does not follow."""
+    return STRANGER_GUARD_US + mac.clock.uncertainty_us(mac.now_us)
 
 
 class Peer:
@@ -81,8 +88,13 @@ class Inbound(Peer):
             purpose, self.node, 0, frequency, self.due_us, guard_us, count, schedule.spacing_us
         )
         if self.count == 1:
-            frequency, at_us = schedule.data_frequency(self.node, mac.round, COPY), self.due_us + schedule.copy_us
-            mac.expect(purpose, self.node, COPY, frequency, at_us, min(guard_us, schedule.spacing_us // 4))
+            frequency, at_us = (
+                schedule.data_frequency(self.node, mac.round, COPY),
+                self.due_us + schedule.copy_us,
+            )
+            mac.expect(
+                purpose, self.node, COPY, frequency, at_us, min(guard_us, schedule.spacing_us // 4)
+            )
 
     def take(self, mac: Mac, window: Window, started_us: int, frame: bytes) -> bytes | None:
         """Keep a frame whose tag was right. Return the message, if this completes it."""
@@ -138,7 +150,9 @@ class Repair:
     until it has heard one.
     """
 
-    def __init__(self, child: int, seat: int, seats: int, sent_us: int, guard_us: int, last_us: int):
+    def __init__(
+        self, child: int, seat: int, seats: int, sent_us: int, guard_us: int, last_us: int
+    ):
         self._child = child
         self._seat = seat
         self._seats = seats
@@ -155,7 +169,9 @@ class Repair:
         while left and self._attempt < NACKS:
             attempt = self._attempt = self._attempt + 1
             at_us = self._sent_us + schedule.nack_us(self._child, mac.round, attempt)
-            is_turn = self._seat == CHILD_SEAT or len(turns(self._seat, self._seats, attempt, [0])) > 0
+            is_turn = (
+                self._seat == CHILD_SEAT or len(turns(self._seat, self._seats, attempt, [0])) > 0
+            )
             if is_turn and at_us + schedule.exchange_us <= self._last_us:
                 frequency = schedule.data_frequency(self._child, mac.round, attempt)
                 mac.expect(purpose, self._child, attempt, frequency, at_us, self._guard_us)

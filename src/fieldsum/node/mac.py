@@ -60,7 +60,9 @@ class Window:
 
     def delayed(self, by_us: int) -> "Window":
         old = self.listen
-        listen = Listen(old.frequency, old.start_us + by_us, old.length_us, old.count, old.period_us)
+        listen = Listen(
+            old.frequency, old.start_us + by_us, old.length_us, old.count, old.period_us
+        )
         return Window(self.purpose, self.peer, self.attempt, self.expected_us + by_us, listen)
 
     def is_open(self, at_us: int) -> bool:

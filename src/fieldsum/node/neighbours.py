@@ -126,7 +126,9 @@ class Neighbour(Peer):
         inbound = self.inbound()
         guess = inbound if self.lists(bits) else inbound * _UNLISTED_PERCENT // 100
         samples = self._sent_samples
-        outbound = (guess * _PRIOR_SAMPLES + self._sent_ratio * samples // _DB) // (_PRIOR_SAMPLES + samples)
+        outbound = (guess * _PRIOR_SAMPLES + self._sent_ratio * samples // _DB) // (
+            _PRIOR_SAMPLES + samples
+        )
         return (3 * min(inbound, outbound) + max(inbound, outbound)) // 4
 
     def lists(self, bits: list[int]) -> bool:
@@ -201,7 +203,11 @@ class Neighbours:
 
     def count(self, has_route: bool) -> int:
         """Return how many of the neighbours that are still heard have a route, or have none."""
-        found = [each.status.route.exists() for each in self.all.values() if each.status and not each.misses]
+        found = [
+            each.status.route.exists()
+            for each in self.all.values()
+            if each.status and not each.misses
+        ]
         return found.count(has_route)
 
     def are_few(self) -> bool:

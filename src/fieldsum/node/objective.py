@@ -9,7 +9,7 @@ has three parts:
 - the parent's cost of listening to one more child, which the whole subtree shares.
 
 A sensor compares prices as they would be after its own subtree had moved. Without that, subtrees
-would rush to whichever root was lightest. journal/choosing-a-parent.md has the measurements.
+would rush to whichever root was lightest. journal/balancing-the-tree.md has the measurements.
 """
 
 from typing import Final
@@ -25,10 +25,11 @@ CHILD_WEIGHT: Final = 25
 """Listening for one child, and NACKing it, drains a relay as much as so many sensors' sums."""
 FREE_WEIGHT: Final = 50
 _MOST_FEE: Final = 12 * HOP
+"""A child costs nothing at a relay up to that weight, and never more than this."""
 SOUND_PRR: Final = 180
 """Above this, in 256ths, a link is as good as its measurement can show."""
 LOSS_SCALE: Final = 28
-"""A link that falls this far short of sound costs one more hop, and twice as far, four."""
+"""A link that falls this far short of sound costs two more hops, and twice as far, twenty."""
 _UNHELPED_HOPS: Final = (12, 5, 2, 1)
 """What a link costs for the fades that it cannot get round, by its number of helpers."""
 _HELPER_LOADS: Final = (0, 0, 0, 4)
@@ -37,9 +38,12 @@ _BUSY_PENALTY: Final = 3
 _LOYALTY: Final = 40
 """With `_BUSY_PENALTY`, in 256ths of a helper's PRR: how much better another must be."""
 _TOO_BUSY: Final = (8, 8, 8, 6)
+"""A neighbour this busy is not asked to be the first, second, third or fourth helper."""
 _BOTH_SIDES: Final = 120
 _SURE: Final = 4
+"""Of those that only one side lists, about one in so many is really in touch with the parent."""
 _MOST_RECRUITS: Final = 3
+"""A neighbour that has left so many requests unconfirmed is not asked again for a while."""
 
 
 def weight(load: int, children: int) -> int:
@@ -64,15 +68,13 @@ def link_cost(prr: int, helpers: int) -> int:
     return HOP * (1 + unhelped) + loss + loss * loss // HOP
 
 
-def path_cost(status: Status, load: int, is_parent: bool, is_same_root: bool) -> int:
+def path_cost(status: Status, load: int, others: int, is_parent: bool) -> int:
     """Return the mean cost of each of a subtree's readings, from a parent to its base.
 
-    The figures of its present parent and root already count the subtree.
+    `others` is the rest of the root's load. The present parent's weight already counts the subtree.
     """
-    route = status.route
-    others = route.peak - load if is_same_root else route.peak
-    fee = child_fee(status.weight - (load + CHILD_WEIGHT if is_parent else 0)) if route.hops else 0
-    return route.cost + price(max(0, others) + load // 2) + fee // load
+    fee = child_fee(status.weight - (load + CHILD_WEIGHT if is_parent else 0))
+    return status.route.cost + price(max(0, others) + load // 2) + fee // load
 
 
 def possible_helpers(good: list[Neighbour], parent: Neighbour, bits: list[int]) -> dict[int, int]:

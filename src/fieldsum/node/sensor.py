@@ -2,18 +2,21 @@
 
 from typing import Final
 
-from fieldsum.node import control, link
+from fieldsum.node import link
 from fieldsum.node import mac as radio
 from fieldsum.node import routing as states
 from fieldsum.node.aggregator import Aggregator
+from fieldsum.node.beacons import Beacons, read_beacon
 from fieldsum.node.budget import is_exempt
 from fieldsum.node.children import Children
-from fieldsum.node.control import Control
 from fieldsum.node.helping import Helping
+from fieldsum.node.joining import Joining, read_request
 from fieldsum.node.mac import Mac, Window
-from fieldsum.node.neighbours import Neighbour, Neighbours, filter_of
+from fieldsum.node.neighbours import Neighbour, Neighbours
 from fieldsum.node.routing import Routing
 from fieldsum.node.search import Search, answer_solicitation
+from fieldsum.node.selection import Selection
+from fieldsum.node.updates import Updates
 from fieldsum.node.upkeep import Upkeep
 from fieldsum.node.uplink import Uplink
 from fieldsum.protocol import frames
@@ -43,13 +46,18 @@ class Sensor:
         self.neighbours = neighbours = Neighbours(node)
         self.children = children = Children(mac, self._add_child)
         self.routing = routing = Routing(mac, neighbours, children)
-        self.helping = Helping(mac)
-        self._uplink = uplink = Uplink(mac, aggregator)
-        self._control = Control(
-            mac, neighbours, children, routing, uplink, self.helping, aggregator
+        self.helping = helping = Helping(mac)
+        self._uplink = Uplink(mac, aggregator)
+        self._selection = selection = Selection(mac, neighbours, children, routing)
+        self._beacons = beacons = Beacons(
+            mac, neighbours, children, routing, selection, helping, aggregator
+        )
+        self._joining = joining = Joining(mac, neighbours, children, routing, selection, beacons)
+        self._updates = Updates(
+            mac, neighbours, children, routing, selection, beacons, joining, aggregator
         )
         self._search = Search(mac)
-        self._upkeep = Upkeep(mac, board, children, routing)
+        self._upkeep = Upkeep(mac, board, neighbours, children, routing)
         self._probes_uc = 0
         """Spent in this round."""
         self._awaited = 0
@@ -66,10 +74,10 @@ class Sensor:
             self._search.begin(False)
             return mac.step()
         self._take_time(now_us, now_us)
-        self._control.note_time_found(place is None)
+        self._beacons.note_time_found(place is None)
         if place is not None:
             for node, percent in place.neighbours:
-                neighbour = self._control.discover(node)
+                neighbour = self._beacons.discover(node)
                 if neighbour is not None:
                     neighbour.assume(percent)
             for node, slot, seat, seats in place.wards:
@@ -98,8 +106,25 @@ class Sensor:
             elif timer == radio.SEARCH:
                 self._upkeep.count_round(0)
                 self._search.listen()
+            elif timer == radio.CHOOSE_PARENT:
+                self._joining.choose_parent()
+            elif timer == radio.SEND_JOIN:
+                self._joining.send_join(peer, attempt)
+            elif timer == radio.SEND_RECRUIT:
+                self._joining.send_recruit(peer)
+            elif timer == radio.SEND_ANSWER:
+                self._joining.send_answer()
+            elif timer == radio.JOINS_OVER:
+                self._joining.end()
+                self._updates.plan()
+                self._beacons.listen()
+                self._updates.listen()
+            elif timer == radio.CHOOSE_INVITER:
+                self._updates.choose_inviter(attempt)
+            elif timer == radio.SEND_UPDATE:
+                self._updates.send(attempt)
             else:
-                self._control.on_timer(timer, peer, attempt)
+                self._beacons.send()
         return mac.step()
 
     def hear(self, now_us: int, started_us: int, frame: bytes, snr_db: int) -> Step | None:
@@ -114,9 +139,9 @@ class Sensor:
                 if sent_us >= 0:
                     self._take_time(started_us, sent_us)
             elif kind == frames.JOIN:
-                self._control.hear_join(started_us, frame)
+                self._joining.hear_join(started_us, frame)
             elif kind == frames.RECRUIT:
-                self._control.hear_recruit(frame)
+                self._hear_recruit(frame)
             elif kind == frames.SOLICITATION and self.routing.has_route():
                 answer_solicitation(mac, started_us, frame)
             else:
@@ -138,7 +163,7 @@ class Sensor:
         mac.budget.begin(mac.now_us)
         mac.round = network_us // mac.schedule.round_us
         self.routing.handle(states.TIME_FOUND)
-        self._control.note_time_found(False)
+        self._beacons.note_time_found(False)
         mac.set_timer(mac.now_us, radio.ROUND_START, mac.round)
         mac.set_timer(mac.now_us, radio.SOLICIT)
 
@@ -166,19 +191,23 @@ class Sensor:
         if round_ % every == 0:
             self._aggregator.begin(round_ // every)
         routing.begin_round()
-        self._control.begin_round()
+        self._selection.begin_round()
+        self._updates.begin_round()
+        self._joining.begin_round()
+        self._beacons.plan()
+        mac.set_timer(mac.clock.local_us(start_us + schedule.joins_us) - LEAD_US, radio.JOINS_OVER)
         mac.set_timer(mac.clock.local_us(start_us + schedule.control_us), radio.DATA_PHASE)
 
     def _begin_data_phase(self) -> None:
         mac, routing, parent = self.mac, self.routing, self.routing.parent
         self._upkeep.read_thermometer()
-        self._control.end()
+        self._beacons.end()
         at_us = mac.clock.local_us(mac.schedule.data_us(mac.node, routing.slot, mac.round))
         mac.reserved_us = at_us
         mac.set_timer(at_us - LEAD_US, radio.SEND_DATA)
         if routing.has_route():
             self.children.open_round(at_us - LEAD_US)
-            self.helping.open_round(routing.status().weight)
+            self.helping.open_round(routing.weight())
             self._search.listen_for_solicitations(self.neighbours)
         if parent is not None:
             for copy in range(BASE_COPIES if parent.is_base() else 1):
@@ -262,10 +291,16 @@ class Sensor:
             self._hear_status(window, started_us, body)
         return True
 
+    def _hear_recruit(self, frame: bytes) -> None:
+        request = read_request(self.mac, frame)
+        if request is not None:
+            self._beacons.discover(request.sender, True)
+            self.helping.enlist(request, link.STRANGER_GUARD_US)
+
     def _hear_nack(self, window: Window, started_us: int, body: bytes) -> None:
         flags, held = frames.decode_nack(body)
         if window.purpose == radio.NACK_FOR_WARD:
-            self.helping.answer(window, started_us, flags, held, self.routing.status().weight)
+            self.helping.answer(window, started_us, flags, held, self.routing.weight())
         elif flags & frames.WANT_NOTHING:
             self._awaited = 0
             self.routing.note_acknowledged()
@@ -313,7 +348,13 @@ class Sensor:
             # A base times its answer by the request, so that says nothing of this sensor's clock.
             known_us = started_us - window.expected_us if status.route.hops else None
             self._note_status(neighbour, status, known_us)
-            self._control.hear_answer(neighbour, verdict)
+            is_new = verdict > frames.REFUSED and neighbour is not self.routing.parent
+            if is_new or verdict == frames.ADOPTED:
+                self._uplink.membership.reset()
+            if is_new:
+                self._aggregator.note_new_parent()
+            self._joining.hear_answer(neighbour, verdict)
+            self._updates.plan()
             return
         mac.close_windows(radio.UPDATE, neighbour.node)
         status = frames.decode_status(body, mac.round)
@@ -321,11 +362,11 @@ class Sensor:
         step, late_us = mac.schedule.whole_steps(mac.clock.network_us(started_us) - sent_us)
         self._note_status(neighbour, status, late_us)
         if body[0] == frames.INVITATION:
-            self._control.note_invitation(neighbour.node, step, body[-1])
+            self._updates.note_invitation(neighbour.node, step, body[-1])
 
     def _hear_beacon(self, started_us: int, frame: bytes, snr_db: int) -> None:
         mac, routing = self.mac, self.routing
-        beacon = control.read_beacon(mac, frame)
+        beacon = read_beacon(mac, frame)
         if beacon is None or beacon.round < mac.round:
             return
         sent_us = mac.schedule.beacon_us(beacon.sender, beacon.round, beacon.is_extra())
@@ -335,25 +376,25 @@ class Sensor:
         late_us = mac.clock.network_us(started_us) - sent_us
         if abs(late_us) < _REPLAY_US and beacon.round + _CONFIRM_ROUNDS > self._confirm_by_round:
             self._confirm_by_round = _NEVER
-        neighbour = self._control.discover(beacon.sender) if abs(late_us) < _REPLAY_US else None
-        if neighbour is None or neighbour.heard_round == beacon.round:
-            return
-        neighbour.note_beacon(beacon.round, snr_db)
-        neighbour.filters[filter_of(beacon.round)] = beacon.heard
-        neighbour.note_duty(neighbour.node in routing.helpers and beacon.wards & frames.ward_bit(mac.node, beacon.round) != 0)
-        self.helping.note_beacon(beacon, neighbour.error_us)
-        self._note_status(neighbour, beacon.status, late_us)
-        self._control.note_gossip(beacon.gossip)
+        if abs(late_us) < _REPLAY_US:
+            neighbour = self._beacons.discover(beacon.sender, beacon.status.route.hops == 0)
+            if neighbour is not None and neighbour.heard_round != beacon.round:
+                self._note_status(neighbour, beacon.status, late_us)
+                self._beacons.hear(neighbour, beacon, snr_db)
 
     def _note_status(self, neighbour: Neighbour, status: Status, late_us: int | None) -> None:
-        neighbour.status, neighbour.slot, neighbour.frequency = status, status.slot, status.frequency
+        neighbour.status, neighbour.slot, neighbour.frequency = (
+            status,
+            status.slot,
+            status.frequency,
+        )
         if late_us is not None:
             self._note_time(neighbour, late_us)
         self.children.note_status(neighbour.node, status)
         if neighbour is self.routing.parent:
             self._aggregator.set_feedback(status.feedback)
             self.routing.follow_parent()
-            self._control.plan_update()
+            self._updates.plan()
 
     def _note_time(self, neighbour: Neighbour, late_us: int) -> None:
         """Follow the parent's clock or, with no route, that of any neighbour that has one."""
@@ -361,7 +402,9 @@ class Sensor:
         neighbour.note_lateness(late_us)
         if status is None:
             return
-        is_source = status.route.exists() and (neighbour is routing.parent or not routing.has_route())
+        is_source = status.route.exists() and (
+            neighbour is routing.parent or not routing.has_route()
+        )
         if is_source or (status.route.is_calibrated and not clock.is_calibrated):
             was_calibrated = clock.is_calibrated
             self.mac.synchronise(late_us, status.route.is_calibrated)

@@ -9,6 +9,7 @@ from typing import Final
 
 from fieldsum.node.children import Children
 from fieldsum.node.mac import Mac
+from fieldsum.node.neighbours import ONE, Neighbours
 from fieldsum.node.routing import Routing
 from fieldsum.protocol.bitstream import BitReader, BitWriter, unzigzag, zigzag
 from fieldsum.protocol.hardware import Board
@@ -43,9 +44,12 @@ def decode_saved(record: bytes | None, count: int) -> list[int]:
 
 
 class Upkeep:
-    def __init__(self, mac: Mac, board: Board, children: Children, routing: Routing) -> None:
+    def __init__(
+        self, mac: Mac, board: Board, neighbours: Neighbours, children: Children, routing: Routing
+    ) -> None:
         self._mac = mac
         self._board = board
+        self._neighbours = neighbours
         self._children = children
         self._routing = routing
         bias_ppb, used_mc, restarts = decode_saved(board.load(), 3)
@@ -66,9 +70,13 @@ class Upkeep:
     def count_round(self, probes_uc: int) -> None:
         """Add a round to the charge meter, and save that now and then."""
         mac, charges = self._mac, self._mac.settings.charges
-        radio_uc = (mac.sent_us * charges.send_ua + mac.listened_us * charges.listen_ua) // 1_000_000
+        radio_uc = (
+            mac.sent_us * charges.send_ua + mac.listened_us * charges.listen_ua
+        ) // 1_000_000
         radio_uc += mac.wakeups * charges.wake_uc + mac.frames * charges.frame_uc
-        self._used_uc += radio_uc + charges.sleep_na * mac.schedule.round_us // 1_000_000_000 + probes_uc
+        self._used_uc += (
+            radio_uc + charges.sleep_na * mac.schedule.round_us // 1_000_000_000 + probes_uc
+        )
         mac.sent_us, mac.listened_us, mac.wakeups, mac.frames = 0, 0, 0, 0
         self._rounds_on += 1
         if self._rounds_on % self._rounds(_SAVE_HOURS) == 0:
@@ -84,7 +92,8 @@ class Upkeep:
         if self._owes_report:
             self._owes_report = False
             used_mc, celsius = max(0, self._used_uc // 1000), (self._centidegrees + 50) // 100
-            parent, etx_tenths = routing.parent.node, routing.etx_tenths()
+            parent, prr = routing.parent.node, routing.parent.quality(self._neighbours.bits)
+            etx_tenths = 10 * ONE // max(ONE // 16, min(ONE, prr))
             reports.append(
                 HealthReport(mac.node, parent, used_mc, celsius, self._restarts, etx_tenths)
             )

@@ -57,12 +57,18 @@ class Uplink:
         self._compose()
         for index in range(len(self._chunks)):
             self._send_fragment(0, index, at_us + index * mac.schedule.spacing_us)
-        if len(self._chunks) == 1 and self.may_copy and mac.budget.is_idle(at_us + mac.schedule.round_us):
+        if (
+            len(self._chunks) == 1
+            and self.may_copy
+            and mac.budget.is_idle(at_us + mac.schedule.round_us)
+        ):
             self._send_fragment(link.COPY, 0, at_us + mac.schedule.copy_us)
 
     def await_nacks(self, sent_us: int, guard_us: int, deadline_us: int) -> None:
         mac = self._mac
-        self._repair = link.Repair(mac.node, link.CHILD_SEAT, self.seats, sent_us, guard_us, deadline_us)
+        self._repair = link.Repair(
+            mac.node, link.CHILD_SEAT, self.seats, sent_us, guard_us, deadline_us
+        )
         self._repair.listen(mac, 2 * len(self._members) >= link.MUCH_AT_STAKE)
 
     def answer(self, attempt: int, started_us: int, flags: int, held: int) -> None:

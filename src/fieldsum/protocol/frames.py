@@ -118,6 +118,9 @@ class Route:
     def exists(self) -> bool:
         return self.cost < NO_ROUTE
 
+    def shares_root(self, other: "Route") -> bool:
+        return self.base == other.base and self.root == other.root
+
     def write(self, writer: BitWriter, round_: int) -> None:
         writer.fixed(min(self.cost, NO_ROUTE) // _COST_STEP, _COST_BITS)
         _write_scaled(writer, self.peak, 3)
@@ -163,7 +166,9 @@ class Header:
         writer.fixed(0 if self.route is None else 1, 1)
         if self.route is not None:
             self.route.write(writer, round_)
-            writer.fixed(1 << 8 | self.wanted_slot if self.wanted_slot else 0, 9 if self.wanted_slot else 1)
+            writer.fixed(
+                1 << 8 | self.wanted_slot if self.wanted_slot else 0, 9 if self.wanted_slot else 1
+            )
             writer.fixed(self.feedback << 3 | len(self.acks), 9)
             for ack in self.acks:
                 writer.fixed(ack, _HINT_BITS + 2)

@@ -127,7 +127,11 @@ class Schedule:
         draw = mix(node, 0, _GAP)
         if parent_slot == 0:
             return 2 * self.least_gap + draw % _ROOT_SLOTS
-        return parent_slot + self.least_gap + (LAST_SLOT - parent_slot) * (_GAP_PERMILLE + draw % (2 * _GAP_PERMILLE)) // 1000
+        return (
+            parent_slot
+            + self.least_gap
+            + (LAST_SLOT - parent_slot) * (_GAP_PERMILLE + draw % (2 * _GAP_PERMILLE)) // 1000
+        )
 
     def slot_under(self, node: int, slot: int, parent_slot: int) -> int:
         """Return a sensor's slot under a parent: as it was, unless that would be too late.
@@ -169,7 +173,9 @@ class Schedule:
 
     def beacon_us(self, node: int, round_: int, is_extra: bool = False) -> int:
         """Return when a node sends its beacon, or an extra one in a round in which it has none."""
-        span_us = EXTRA_BEACONS_US if is_extra else self.control_us - self.joins_us - self._answer_us
+        span_us = (
+            EXTRA_BEACONS_US if is_extra else self.control_us - self.joins_us - self._answer_us
+        )
         offset_us = mix(node, round_ % self._hour_rounds, _BEACON) % span_us
         return round_ * self.round_us + self.joins_us + offset_us
 

@@ -7,7 +7,7 @@ journal at once, and its own message at the end of the round acknowledges them a
 from collections import defaultdict
 from collections.abc import Callable, Iterable
 
-from fieldsum.node import control
+from fieldsum.node import beacons, joining
 from fieldsum.node import mac as radio
 from fieldsum.node.budget import SCHEDULED
 from fieldsum.node.children import Children
@@ -73,7 +73,7 @@ class Station:
             if timer == radio.ROUND_START:
                 self._begin_round(max(peer, now_us // mac.schedule.round_us))
             elif timer == radio.SEND_BEACON:
-                control.send_beacon(mac, self._status(), self._neighbours, [], [])
+                beacons.send_beacon(mac, self._status(), self._neighbours, [], [])
             elif timer == radio.DATA_PHASE:
                 self._neighbours.close_round([], True)
                 mac.clock.set(now_us, now_us)
@@ -152,20 +152,20 @@ class Station:
         return status
 
     def _hear_beacon(self, frame: bytes, snr_db: int) -> None:
-        beacon = control.read_beacon(self._mac, frame)
+        beacon = beacons.read_beacon(self._mac, frame)
         if beacon is not None and beacon.round == self._mac.round:
             self.children.note_status(beacon.sender, beacon.status)
             if neighbour := self._neighbours.discover(beacon.sender, 0, []):
                 neighbour.note_beacon(beacon.round, snr_db)
 
     def _hear_join(self, started_us: int, frame: bytes) -> None:
-        request = control.read_request(self._mac, frame)
+        request = joining.read_request(self._mac, frame)
         if request is not None:
             status, is_known = self._status(), self._setup.channels_of(request.sender) is not None
             is_spare = request.is_urgent and len(self.children.all) < self._capacity
             verdict = self.children.admit(request, 0, is_known and (status.has_room or is_spare))
-            at_us = started_us + control.answer_delay_us(self._mac, 1)
-            control.send_answer(self._mac, at_us, status, [(request.sender, verdict)])
+            at_us = started_us + joining.answer_delay_us(self._mac, 1)
+            joining.send_answer(self._mac, at_us, status, [(request.sender, verdict)])
 
     def _hear_data(self, started_us: int, frame: bytes) -> None:
         mac = self._mac
