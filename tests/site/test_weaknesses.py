@@ -1,4 +1,3 @@
-
 from fieldsum.site.weaknesses import Connectivity
 from tests.site.layouts import grid, line, placed
 

@@ -24,7 +24,17 @@ _SETTINGS = (
 )
 _CHARGES = ("send_ua", "listen_ua", "sleep_na", "sample_uc", "battery_mah", "wake_uc", "frame_uc")
 _GRID = ("steps", "cell_steps", "cuts")
-_PLACE = ("parent", "parent_slot", "slot", "hops", "base", "children", "neighbours", "helpers", "wards")
+_PLACE = (
+    "parent",
+    "parent_slot",
+    "slot",
+    "hops",
+    "base",
+    "children",
+    "neighbours",
+    "helpers",
+    "wards",
+)
 
 
 def encode(provisioning: Provisioning) -> str:

@@ -103,11 +103,22 @@ def _first_place(site: Site, plan: Plan, sensor: int) -> Place | None:
     while plan.first_slot[base] > 0:
         base, hops = int(plan.first_parent[base]), hops + 1
     slots = int(plan.first_slot[parent]), int(plan.first_slot[sensor])
-    return Place(parent, *slots, hops, base, plan.first_children(sensor), neighbours, helpers[sensor], wards[sensor])
+    return Place(
+        parent,
+        *slots,
+        hops,
+        base,
+        plan.first_children(sensor),
+        neighbours,
+        helpers[sensor],
+        wards[sensor],
+    )
 
 
 @lru_cache(maxsize=1)
-def _first_helpers(site: Site, plan: Plan) -> tuple[dict[int, list[int]], dict[int, list[tuple[int, int, int, int]]]]:
+def _first_helpers(
+    site: Site, plan: Plan
+) -> tuple[dict[int, list[int]], dict[int, list[tuple[int, int, int, int]]]]:
     """Return each sensor's helpers in the first tree, and its wards as a `Place` lists them."""
     helpers = choose_helpers(_links(site), plan.first_parent, plan.first_slot)
     wards: dict[int, list[tuple[int, int, int, int]]] = {sensor: [] for sensor in helpers}

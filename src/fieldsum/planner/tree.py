@@ -85,7 +85,9 @@ def assign_slots(parent: Ints, bases: tuple[int, ...], schedule: Schedule) -> In
 
 def choose_helpers(links: Links, parent: Ints, slot: Ints) -> dict[int, list[int]]:
     """Return each sensor's helpers: the least busy of those with a sound link to both its ends."""
-    is_kept = (links.prr >= objective.SOUND_PRR / ONE) & (links.src < len(slot)) & (links.dst < len(slot))
+    is_kept = (
+        (links.prr >= objective.SOUND_PRR / ONE) & (links.src < len(slot)) & (links.dst < len(slot))
+    )
     src, dst = links.src[is_kept], links.dst[is_kept]
     starts, others = np.searchsorted(src, np.arange(len(slot) + 1)).tolist(), dst.tolist()
     above, is_sensor, busy = parent.tolist(), (slot > 0).tolist(), [1] * len(slot)
@@ -95,7 +97,9 @@ def choose_helpers(links: Links, parent: Ints, slot: Ints) -> dict[int, list[int
     helpers = {}
     for sensor in outward:
         near, far = (others[starts[end] : starts[end + 1]] for end in (sensor, above[sensor]))
-        common = sorted((busy[node], node) for node in set(near).intersection(far) if is_sensor[node])
+        common = sorted(
+            (busy[node], node) for node in set(near).intersection(far) if is_sensor[node]
+        )
         helpers[sensor] = [node for _, node in common[: MAX_HELPERS - 1]]
         for node in helpers[sensor]:
             busy[node] += CHILD_WEIGHT
