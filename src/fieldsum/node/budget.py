@@ -4,8 +4,9 @@ No sensor may send more than three times the median sensor's messages. So every 
 state, sends at least a **floor** of messages in any hour, and never more than three times as many.
 That keeps the promise without knowing anything of the others.
 
-The floor is a message in each round, a beacon in every third, and two more. What is left under the
-cap are its **extras**: NACKs, repeats and joins. A sensor that restarts cannot know what it has
+The floor is a message in each round, a beacon in every third, and a few **extras**: NACKs, repeats
+and joins. A sensor with too few of those sends a copy of its message, which spares its parent a
+NACK, or, if it is a relay, an update. A sensor that restarts cannot know what it has
 sent, so the cap is kept by a token bucket over the last hour, which a restart empties.
 
 A sender says how important a frame is by a **reserve**: the share of the hour's extras, in
@@ -25,23 +26,15 @@ USEFUL: Final = 4
 OPTIONAL: Final = 6
 
 FEWEST_EXTRAS: Final = 6
-_LIGHT_LOAD: Final = 2
+"""In an hour. Each raises the cap by three: see journal/the-message-budget.md."""
 _MARGIN_US: Final = 1_000_000
-"""For the crystal's error. The floor and the cap both hold over an hour that is this much longer."""
+"""For the crystal's error. The floor and the cap hold over an hour that is this much longer."""
 _SCHEDULED_TOKENS: Final = 2
 """The last tokens are for the round's message and the beacon."""
 _SPARE_TOKENS: Final = 3
 """In the hour after a restart, it may send so many more messages than the floor."""
 _RESTART_SHARE: Final = 8
 """One extra in so many is held back."""
-
-
-def is_exempt(load: int, hops: int) -> bool:
-    """Return whether a sensor need not keep to the floor, because its message is dear to copy.
-
-    It has more descendants than ancestors, and fewer than half of any tree can have that.
-    """
-    return load > hops + _LIGHT_LOAD
 
 
 def _in_an_hour(period_us: int, jitter_us: int) -> tuple[int, int]:
@@ -73,14 +66,14 @@ class Budget:
         self._spent_us: list[int] = []
         self._refill_us = (HOUR_US + _MARGIN_US) // (self.floor + _SPARE_TOKENS) + 1
         self._depth = 2 * self.floor - _SPARE_TOKENS
-        """The bucket gains a token in that time, and holds this many. An hour's total is the cap."""
+        """The bucket gains a token in that time, and holds this many: an hour's is the cap."""
         self._sent_us: list[int] = []
         """When it sent its last messages of any kind, ascending."""
         self._started_us = 0
         self._has_restarted = False
 
     def start(self, now_us: int, has_restarted: bool) -> None:
-        """Begin to count. The hour that a restart has erased is taken to have spent all it could."""
+        """Begin to count. The hour that a restart has erased is taken to have been spent."""
         self._started_us, self._has_restarted = now_us, has_restarted
 
     def left(self, now_us: int) -> int:
@@ -120,7 +113,7 @@ class Budget:
         self._latest_us = [now_us - each * self._round_us for each in range(FEWEST_EXTRAS, 0, -1)]
 
     def is_idle(self, next_us: int) -> bool:
-        """Return whether some hour will hold too few extras, unless one is sent before `next_us`."""
+        """Return whether an hour will hold too few extras, unless one is sent before `next_us`."""
         for index, at_us in enumerate(self._latest_us):
             if at_us + HOUR_US + _MARGIN_US < next_us + index * self._round_us:
                 return True

@@ -23,7 +23,7 @@ from fieldsum.protocol.schedule import BEACON_ROUNDS, INVITED_CELLS, JOIN_CELLS,
 
 _JOINS_A_ROUND: Final = 2
 _CANDIDATES: Final = 4
-"""A sensor with no working parent sends so many requests a round, to some of so many of the best."""
+"""With no working parent, a sensor sends so many requests a round, among so many of the best."""
 _MOST_VERDICTS: Final = 8
 _CELL: Final = 13
 

@@ -178,7 +178,7 @@ class Mac:
         return self._timers.pop(0)
 
     def synchronise(self, late_us: int, is_calibrated: bool) -> None:
-        """Follow a source whose frame came this late, and move all that is planned with the clock."""
+        """Follow a source whose frame came this late, and move all plans with the clock."""
         self.clock.synchronise(self.now_us, -late_us, is_calibrated)
         self._timers = [(at_us + late_us, t, peer, a) for at_us, t, peer, a in self._timers]
         self.reserved_us += late_us

@@ -62,7 +62,7 @@ class Search:
         mac.set_timer(mac.now_us + round_us, SEARCH)
 
     def solicit_if_due(self, is_searching: bool) -> None:
-        """Keep to the budget's floor. With a clock, that is needed only after a change of schedule."""
+        """Keep to the budget's floor. With a clock, only a change of schedule needs this."""
         mac = self._mac
         # Sensors that restarted together must not go on asking at the same moments.
         lead_us = LEAD_US + (choice(mac.node, 0, _PHASE, _SCATTER_US) if is_searching else 0)

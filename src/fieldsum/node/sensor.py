@@ -7,7 +7,6 @@ from fieldsum.node import mac as radio
 from fieldsum.node import routing as states
 from fieldsum.node.aggregator import Aggregator
 from fieldsum.node.beacons import Beacons, read_beacon
-from fieldsum.node.budget import is_exempt
 from fieldsum.node.children import Children
 from fieldsum.node.helping import Helping
 from fieldsum.node.joining import Joining, read_request
@@ -116,6 +115,7 @@ class Sensor:
                 self._joining.send_answer()
             elif timer == radio.JOINS_OVER:
                 self._joining.end()
+                self._updates.keep_to_floor()
                 self._updates.plan()
                 self._beacons.listen()
                 self._updates.listen()
@@ -249,7 +249,6 @@ class Sensor:
                 header.acks.append(frames.sensor_ack(child.node, mac.round, child.outcome))
             routing.note_told(False, False)
         is_root = parent is not None and parent.is_base()
-        self._uplink.may_copy = not is_exempt(len(members), routing.route.hops)
         self._uplink.send(at_us, header, members, self._upkeep.next_report(), is_root)
         if parent is not None and members:
             deadline_us = mac.clock.local_us(self._parent_us(parent, 0)) - LEAD_US

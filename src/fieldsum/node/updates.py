@@ -66,6 +66,13 @@ class Updates:
         if self._routing.state == DETACHED:
             self._listen_for_invitations()
 
+    def keep_to_floor(self) -> None:
+        """Have an idle relay send an update, which is shorter than a copy of its message."""
+        mac, schedule = self._mac, self._mac.schedule
+        next_us = mac.now_us + schedule.round_us + schedule.control_us
+        if self._routing.load() >= HEAVY_LOAD and mac.budget.is_idle(next_us):
+            self._routing.note_news()
+
     def plan(self) -> None:
         """Set the timer for an update, if there is news and its step is still to come."""
         mac, routing = self._mac, self._routing

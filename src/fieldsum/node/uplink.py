@@ -6,6 +6,7 @@ from fieldsum.node import link
 from fieldsum.node.aggregator import Aggregator
 from fieldsum.node.budget import ESSENTIAL, SCHEDULED
 from fieldsum.node.mac import Mac
+from fieldsum.node.routing import HEAVY_LOAD
 from fieldsum.protocol import frames
 from fieldsum.protocol.bitstream import BitWriter
 from fieldsum.protocol.frames import Header
@@ -26,7 +27,6 @@ class Uplink:
         self.seats = 1
         """This sensor and its helpers."""
         self.frequency = 0
-        self.may_copy = True
         self.has_readings = False
         """The last message was to carry readings."""
         self._mac = mac
@@ -59,7 +59,7 @@ class Uplink:
             self._send_fragment(0, index, at_us + index * mac.schedule.spacing_us)
         if (
             len(self._chunks) == 1
-            and self.may_copy
+            and len(members) < HEAVY_LOAD
             and mac.budget.is_idle(at_us + mac.schedule.round_us)
         ):
             self._send_fragment(link.COPY, 0, at_us + mac.schedule.copy_us)

@@ -317,7 +317,7 @@ def encode_invitation(status: Status, round_: int, reach: int) -> bytes:
 
 
 class Beacon:
-    """A node's status, and what it knows of its links, like OLSR's HELLO. It also gives the time."""
+    """A node's status, and what it knows of its links, like OLSR's HELLO. It gives the time."""
 
     def __init__(self, sender: int, round_: int, status: Status) -> None:
         self.sender = sender

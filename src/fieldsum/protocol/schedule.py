@@ -32,7 +32,7 @@ LEAD_US: Final = COMPUTE_US + 5_000
 BEACON_ROUNDS: Final = 3
 """A sensor sends one beacon in so many rounds."""
 EXTRA_BEACONS_US: Final = 800_000
-"""Extra beacons all start in so short a time, on `RENDEZVOUS`, that it is cheap to wait for them."""
+"""Extra beacons all start in so short a time, on `RENDEZVOUS`, that waiting for them is cheap."""
 MAX_FRAGMENTS: Final = 8
 NACKS: Final = 9
 """The most that a parent sends for one message."""
