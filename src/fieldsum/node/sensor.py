@@ -314,6 +314,7 @@ class Sensor:
             return
         mac.close_windows(radio.PARENT_DATA, parent.node)
         status, was_sent, self._awaited = parent.status, routing.has_route(), 0
+        parent.misses = 0
         late_us = mac.clock.network_us(started_us) - self._parent_us(parent, window.attempt)
         if parent.is_base():
             outcome, feedback = frames.decode_base_ack(body, mac.node, mac.round)

@@ -56,7 +56,7 @@ FREQUENCY_BITS: Final = 3
 """A message is first sent on one of the first eight frequencies."""
 WARD_FILTER_BITS: Final = 16
 BASE_BITS: Final = 3
-ROOT_BITS: Final = 7
+ROOT_BITS: Final = 11
 HELPER_BITS: Final = 10
 
 _HINT_BITS: Final = 6
