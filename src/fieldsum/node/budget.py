@@ -25,7 +25,7 @@ IMPORTANT: Final = 2
 USEFUL: Final = 4
 OPTIONAL: Final = 6
 
-FEWEST_EXTRAS: Final = 6
+FEWEST_EXTRAS: Final = 5
 """In an hour. Each raises the cap by three: see journal/the-message-budget.md."""
 _MARGIN_US: Final = 1_000_000
 """For the crystal's error. The floor and the cap hold over an hour that is this much longer."""

@@ -17,8 +17,8 @@ from fieldsum.protocol.hardware import NEVER_US
 from fieldsum.protocol.schedule import hint
 
 _MOST_WARDS: Final = 7
-_FEWEST_WARDS: Final = 4
-_WEIGHT_PER_WARD: Final = 22
+_FEWEST_WARDS: Final = 2
+_WEIGHT_PER_WARD: Final = 32
 """A leaf takes the most wards, and a relay one fewer for so much weight."""
 _WARD_WEIGHT: Final = 16
 _LEASE_ROUNDS: Final = 6
@@ -45,7 +45,7 @@ class Ward(Inbound):
 class Helping:
     def __init__(self, mac: Mac) -> None:
         self.wards: dict[int, Ward] = {}
-        self.most_wards = _MOST_WARDS
+        self._own_weight = 0
         self._mac = mac
 
     def note_beacon(self, beacon: Beacon, error_us: int) -> None:
@@ -65,7 +65,7 @@ class Helping:
         ward = wards[node] = wards.get(node) or Ward(node, error_us)
         ward.slot, ward.frequency, ward.weight = request.slot, request.frequency, request.weight
         ward.seat, ward.seats, ward.misses = request.seat, request.seats, 0
-        while len(wards) > self.most_wards:
+        while len(wards) > max(_FEWEST_WARDS, _MOST_WARDS - self._own_weight // _WEIGHT_PER_WARD):
             del wards[min([(each.weight, each.node) for each in wards.values()])[1]]
 
     def weight(self) -> int:
@@ -75,7 +75,7 @@ class Helping:
     def open_round(self, own_weight: int) -> None:
         """Listen for each ward's message, unless a child's is due at the same time."""
         mac, schedule = self._mac, self._mac.schedule
-        self.most_wards = max(_FEWEST_WARDS, _MOST_WARDS - own_weight // _WEIGHT_PER_WARD)
+        self._own_weight = own_weight
         for ward in [self.wards[node] for node in sorted(self.wards)]:
             at_us = mac.clock.local_us(schedule.data_us(ward.node, ward.slot, mac.round))
             ward.misses, ward.fragments = ward.misses + 1, {}
@@ -100,11 +100,9 @@ class Helping:
             ward.repair = link.Repair(
                 ward.node, ward.seat, ward.seats, ward.due_us, guard_us, NEVER_US
             )
-            ward.repair.listen(mac, ward.weight >= 3 * link.MUCH_AT_STAKE)
+            ward.repair.listen(mac, ward.weight > _HEAVY_WEIGHT > self._own_weight)
 
-    def answer(
-        self, window: Window, started_us: int, flags: int, held: int, own_weight: int
-    ) -> None:
+    def answer(self, window: Window, started_us: int, flags: int, held: int) -> None:
         """Repeat the fragments that it is this helper's turn to."""
         mac, ward, schedule = self._mac, self.wards.get(window.peer), self._mac.schedule
         if ward is None or flags:
@@ -112,8 +110,8 @@ class Helping:
             return
         ward.repair.listen(mac, True)
         missing = [index for index in range(ward.count) if not held >> index & 1]
-        reserve = OPTIONAL if own_weight > _HEAVY_WEIGHT else USEFUL
-        reserve = IMPORTANT if ward.weight >= 2 * own_weight else reserve
+        reserve = OPTIONAL if self._own_weight > _HEAVY_WEIGHT else USEFUL
+        reserve = IMPORTANT if ward.weight >= 2 * self._own_weight else reserve
         for position, index in link.turns(ward.seat, ward.seats, window.attempt, missing):
             at_us = started_us + schedule.reply_us + position * schedule.spacing_us
             frame = ward.fragments.get(index)

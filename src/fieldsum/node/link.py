@@ -22,8 +22,6 @@ _LEAST_GUARD_US: Final = 1_500
 _WIDEST_GUARD_US: Final = 100_000
 _MISS_GUARD_US: Final = 3_000
 _FIRST_TURNS: Final = 3
-MUCH_AT_STAKE: Final = 24
-"""A link's parties listen for every NACK if its load is about this, and else for the first few."""
 _PLAIN_NACKS: Final = 2
 """The first NACKs for one fragment are answered twice, and later ones in every position."""
 

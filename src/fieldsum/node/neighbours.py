@@ -23,7 +23,7 @@ _EDGE_DB: Final = -3
 """Under this SNR a link is near its edge."""
 _PRR_PER_DB: Final = 24
 _PRIOR_SAMPLES: Final = 6
-_MEMORY: Final = 16
+_MEMORY: Final = 24
 """The samples after which an estimate becomes a moving average."""
 _SNR_MEMORY: Final = 4
 _DB: Final = 16

@@ -37,7 +37,7 @@ _HELPER_LOADS: Final = (0, 0, 0, 4)
 _BUSY_PENALTY: Final = 3
 _LOYALTY: Final = 40
 """With `_BUSY_PENALTY`, in 256ths of a helper's PRR: how much better another must be."""
-_TOO_BUSY: Final = (8, 8, 8, 6)
+_TOO_BUSY: Final = (8, 8, 7, 5)
 """A neighbour this busy is not asked to be the first, second, third or fourth helper."""
 _BOTH_SIDES: Final = 120
 _SURE: Final = 4

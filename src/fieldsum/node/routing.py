@@ -249,6 +249,10 @@ class Routing:
         self.misses, self._unheard = 0, 0
         self.handle(ROUTE_CONFIRMED)
 
+    def note_alive(self) -> None:
+        """Take a NACK as proof that the parent is there, though not that it hears."""
+        self.misses = min(self.misses, 1)
+
     def note_silence(self, frames_: int = 1) -> None:
         """Count frames that should have come from the parent, and did not."""
         self.misses += frames_

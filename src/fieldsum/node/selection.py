@@ -25,8 +25,8 @@ _LEAST_GAIN_PERCENT: Final = 8
 """A move must gain both of these, and then some."""
 _MOVE_PERCENT: Final = 30
 """The chance of a move that would gain the whole of the present cost."""
-_FAILING_PRR: Final = 135
-_OVERLOADED_PEAK: Final = 200
+_FAILING_PRR: Final = 120
+_OVERLOADED_PEAK: Final = 230
 """On a link this poor, or in a branch this heavy, readings are being lost now."""
 _NIMBLE_LOAD: Final = 40
 """A subtree this light leaves an overloaded branch without waiting for its chance."""
@@ -71,7 +71,7 @@ class Selection:
 
     def is_restless(self) -> bool:
         """Return whether it needs fresh news of all its neighbours."""
-        return self._routing.state != ATTACHED or self._is_overloaded() or self._is_failing()
+        return self._routing.state != ATTACHED or self._is_nimble() or self._is_failing()
 
     def candidates(self) -> list[Neighbour]:
         """Return the neighbours to ask to be its parent in this round, the best first."""
@@ -115,7 +115,7 @@ class Selection:
             routing.choose_helpers()
         (cost, best), present, waited = ranked[0], routing.cost(), routing.rounds_wished()
         gain = present - cost - _LEAST_GAIN - present * _LEAST_GAIN_PERCENT // 100
-        is_clear = self._is_overloaded() and routing.load() <= _NIMBLE_LOAD and 2 * cost < present
+        is_clear = self._is_nimble() and 2 * cost < present
         is_drawn = choice(mac.node, mac.round, _MOVE, 100) < _MOVE_PERCENT * gain // present
         if gain <= 0 or not (
             is_drawn or is_clear or is_failing or waited >= 0 or watched == best.node
@@ -195,8 +195,8 @@ class Selection:
             return False
         return objective.link_cost(prr, MAX_HELPERS) <= _FIRST_LINK_COST << doublings
 
-    def _is_overloaded(self) -> bool:
-        return self._routing.route.peak > _OVERLOADED_PEAK
+    def _is_nimble(self) -> bool:
+        return self._routing.route.peak > _OVERLOADED_PEAK and self._routing.load() <= _NIMBLE_LOAD
 
     def _is_failing(self) -> bool:
         parent = self._routing.parent

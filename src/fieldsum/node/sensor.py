@@ -299,12 +299,13 @@ class Sensor:
     def _hear_nack(self, window: Window, started_us: int, body: bytes) -> None:
         flags, held = frames.decode_nack(body)
         if window.purpose == radio.NACK_FOR_WARD:
-            self.helping.answer(window, started_us, flags, held, self.routing.weight())
+            self.helping.answer(window, started_us, flags, held)
         elif flags & frames.WANT_NOTHING:
             self._awaited = 0
             self.routing.note_acknowledged()
             self.mac.close_windows(radio.NACK_FOR_ME, self.mac.node)
         else:
+            self.routing.note_alive()
             self._uplink.answer(window.attempt, started_us, flags, held)
 
     def _hear_parent(self, window: Window, started_us: int, body: bytes) -> None:

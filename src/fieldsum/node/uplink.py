@@ -53,7 +53,7 @@ class Uplink:
         """Send the round's message. With no `members` it is a header alone."""
         mac = self._mac
         self._header, self._members, self._report, self._is_root = header, members, report, is_root
-        self._flags = 0
+        self._flags, self._aggregator.members = 0, len(members)
         self._compose()
         for index in range(len(self._chunks)):
             self._send_fragment(0, index, at_us + index * mac.schedule.spacing_us)
@@ -69,7 +69,7 @@ class Uplink:
         self._repair = link.Repair(
             mac.node, link.CHILD_SEAT, self.seats, sent_us, guard_us, deadline_us
         )
-        self._repair.listen(mac, 2 * len(self._members) >= link.MUCH_AT_STAKE)
+        self._repair.listen(mac, len(self._members) >= HEAVY_LOAD)
 
     def answer(self, attempt: int, started_us: int, flags: int, held: int) -> None:
         """Send what a NACK asks for. Helpers cannot if it wants a message that they never heard."""
