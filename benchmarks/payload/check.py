@@ -22,10 +22,10 @@ def trial(tag_bits: int, groups: int) -> dict:
     """
     rng, full_tag, tried = np.random.default_rng(tag_bits), sums.tag, {}
 
-    def short_tag(key, round, sensor, widths, symbols):
+    def short_tag(key, round, sensor, *rest):
         if sensor == 0 and round in tried:
             tried[round] += 1
-        return full_tag(key, round, sensor, widths, symbols) % 2**tag_bits
+        return full_tag(key, round, sensor, *rest) % 2**tag_bits
 
     def send(round: int, group: Group) -> list:
         reader = BitReader(write_groups([group], GRIDS, is_root=True)[1].to_bytes())
@@ -41,7 +41,9 @@ def trial(tag_bits: int, groups: int) -> dict:
             else:
                 group.values = [{sensor: int(rng.integers(30, 32)) for sensor in IDS}]
                 for sensor, symbol in group.values[0].items():
-                    group.tag ^= short_tag(b"key", round, sensor, [8], [symbol])
+                    group.tag ^= short_tag(
+                        b"key", round, sensor, [GRIDS[0].label(1)], [8], [symbol]
+                    )
             accepted |= {batch.round for batch in send(round, group) if batch.round in tried}
     return {
         "groups": groups,

@@ -43,6 +43,7 @@ class Aggregator:
         self._id, self._key, self._seed, self._grids = sensor_id, sensor_key, seed, grids
         self._exact = exact
         self._dithers = [dither(seed, sensor_id, channel) for channel in range(len(grids))]
+        self._labels = [grid.label(seed) for grid in grids]
         self._models = [ChangeModel() for _ in grids]
         self._deliveries = Deliveries()
         self._refresh = Refresh()
@@ -90,7 +91,7 @@ class Aggregator:
                 group.cost += cost
             widths.append(width)
             symbols.append(symbol)
-        group.tag = sums.tag(self._key, self._round, self._id, widths, symbols)
+        group.tag = sums.tag(self._key, self._round, self._id, self._labels, widths, symbols)
         if self._coarsening.now:
             group.coarsening[self._id] = self._coarsening.now
         self._hold(self._id, group)

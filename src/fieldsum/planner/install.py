@@ -20,7 +20,9 @@ from fieldsum.site.history import SiteHistory
 
 def make_plan(site: Site, queries: Iterable[Query] = ()) -> Plan:
     """Plan from the site and from those queries that are saved at the start."""
-    empty = Plan(zlib.crc32(site.name.encode()), (), (), np.zeros(0, np.int64), ())
+    # The sums' tag covers the seed, and through it what a step of each channel means.
+    scales = [(float(channel.min), float(channel.step)) for channel in site.channels]
+    empty = Plan(zlib.crc32(f"{site.name} {scales}".encode()), (), (), np.zeros(0, np.int64), ())
     plan = extend(empty, site, [query for query in queries if query.from_round == 0])
     links = two_way_links(site)
     slot_gap = choose_slot_gap(site, links)

@@ -18,7 +18,7 @@ from fieldsum.site.model import EXACT_COLUMN
 WIDEST_SHARE = 0.04
 """Of a channel's range. A wider interval does not count as a reading."""
 MOST_CUTS = 4
-"""For one channel."""
+"""At thresholds, for one channel."""
 ERROR_SHARE = 0.6
 """Of a query's `max_error`, for quantisation. The rest is left for unheard sensors."""
 DEVIATIONS = 3.9
@@ -28,10 +28,13 @@ CROWDING = 1 / 15
 
 
 def choose_cuts(channel: Channel, queries: Iterable[Query]) -> tuple[int, ...]:
-    """Return the thresholds of the strictest counts, ascending, in steps above `min`."""
+    """Return the thresholds of the strictest counts, ascending, in steps above `min`.
+
+    There is always a cut at 0, so that a probe which rests at its minimum reads exactly that.
+    """
     counts = [q for q in queries if q.channel == channel.name and q.aggregate in COUNTING]
     wanted = dict.fromkeys(_cut(channel, q) for q in sorted(counts, key=lambda q: q.max_error))
-    return tuple(sorted([cut for cut in wanted if 0 <= cut < channel.steps][:MOST_CUTS]))
+    return (0, *sorted([cut for cut in wanted if 0 < cut < channel.steps][:MOST_CUTS]))
 
 
 def choose_cell_steps(site: Site, channel: Channel, queries: Iterable[Query]) -> int:

@@ -26,6 +26,10 @@ class Grid:
         self.cuts = cuts
         self.top_symbol = (steps + cell_steps - 1) // cell_steps + len(cuts) + 1
 
+    def label(self, seed: int) -> str:
+        """Return, as text, all that gives this channel's symbols their meaning."""
+        return ",".join([str(number) for number in (seed, self.steps) + self.cuts])
+
     def width(self, coarsening: int, is_exact: bool) -> int:
         """Return the width in steps of one sensor's cells."""
         return 1 if is_exact else self.cell_steps << coarsening

@@ -56,15 +56,19 @@ def first(sums: int, length: int) -> int:
     return sums & ((1 << length) - 1)
 
 
-def tag(key: bytes, round: int, sensor: int, widths: list[int], symbols: list[int]) -> int:
+def tag(
+    key: bytes, round: int, sensor: int, labels: list[str], widths: list[int], symbols: list[int]
+) -> int:
     """Return a sensor's message authentication code over one round's symbols.
 
     A group's tag is the exclusive or of its sensors' (an aggregate MAC; Katz and Lindell 2008).
-    It covers the cells' widths, so that a symbol cannot be read on the wrong grid.
+    It covers each channel's `Grid.label` and cell width, so a base with another seed, range or cuts
+    than the sensor's proves nothing, where it would otherwise misread the symbols.
     """
     text = "readings " + str(round) + " " + str(sensor)
     for channel in range(len(symbols)):
         if symbols[channel]:
-            text += " " + str(channel) + ":" + str(widths[channel]) + ":" + str(symbols[channel])
+            text += " " + str(channel) + ":" + labels[channel]
+            text += ":" + str(widths[channel]) + ":" + str(symbols[channel])
     digest = hashlib.sha256(key + text.encode()).digest()
     return digest[0] << 16 | digest[1] << 8 | digest[2]

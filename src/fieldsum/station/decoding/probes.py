@@ -48,6 +48,7 @@ class Expectation:
 class Probes:
     def __init__(self, seed: int, channel: int, grid: Grid) -> None:
         self._seed, self._channel, self._grid = seed, channel, grid
+        self.label = grid.label(seed)
         self._cuts = np.array(grid.cuts, np.int64)
         self._row_of: dict[int, int] = {}
         self._table = np.zeros(0, _COLUMNS)

@@ -102,9 +102,9 @@ class Solver:
             return False
         attempt.candidates_left -= 1
         widths = np.array([cells.widths for cells in attempt.cells]).T.tolist()
-        tag = attempt.group.tag
+        tag, labels = attempt.group.tag, [probes.label for probes in self._probes]
         for sensor, width, row in zip(attempt.group.ids, widths, symbols.T.tolist(), strict=True):
-            tag ^= sums.tag(self._key_of(sensor), attempt.round, sensor, width, row)
+            tag ^= sums.tag(self._key_of(sensor), attempt.round, sensor, labels, width, row)
         return tag == 0
 
 
