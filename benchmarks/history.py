@@ -15,16 +15,18 @@ from statistics import median
 import numpy as np
 import psutil
 
-from benchmarks.table_bounds import snapshots
+from benchmarks.accuracy.network import deliveries
 from fieldsum.clock import Clock
 from fieldsum.config import Api
-from fieldsum.engine.history.columns import columns_of, count_heard, to_parquet
-from fieldsum.engine.live.archive import save_snapshot
+from fieldsum.engine.answers.columns import columns_of, to_parquet
+from fieldsum.engine.area.model import AreaModel
+from fieldsum.engine.live.archive import Progress, save_progress, save_snapshot
 from fieldsum.engine.snapshot import Snapshot
 from fieldsum.planner.codec import decode_plan
 from fieldsum.ports import free_ports
 from fieldsum.sim.examples.catalogue import write_example
-from fieldsum.store.history import DayFile
+from fieldsum.site.history import SiteHistory
+from fieldsum.store.history import DayFile, Listing
 from tests.api.running import deployed
 from tests.store.running import make_config
 
@@ -41,28 +43,32 @@ QUESTIONS = {
 def fill(served, workload, days: int) -> None:
     store, plan = served.store, decode_plan(served.run(served.store.plan()))
     week: dict[int, dict[int, bytes]] = defaultdict(dict)
-    for round_, by_area in enumerate(snapshots(workload, plan)):
-        for area, snapshot in by_area.items():
-            week[area][round_] = snapshot.encode()
+    models = {area: AreaModel(SiteHistory(workload.site), plan, area) for area in plan.areas}
+    for round_, made in enumerate(deliveries(workload, plan)):
+        for delivery in made:
+            models[delivery.area].add(delivery)
+        for area, model in models.items():
+            week[area][round_] = model.snapshot(round_).encode()
     snapshot_bytes = sum(len(each) for area in week.values() for each in area.values())
     print(f"a day of snapshots: {snapshot_bytes / WEEK / 1e6:.1f} MB")
     columns, began = {}, time.monotonic()
     for day, (area, ids) in ((day, each) for day in range(WEEK) for each in plan.areas.items()):
         rounds, places = range(day * DAY, (day + 1) * DAY), np.arange(len(ids))
-        columns[day, area] = columns_of(workload.site.channels, ids, places, rounds, week[area])
+        records = (Snapshot.decode(week[area][round_]).fields for round_ in rounds)
+        columns[day, area] = columns_of(workload.site.carries, ids, places, rounds, records)
         to_parquet(columns[day, area])
     print(f"sealing a day: {(time.monotonic() - began) / WEEK:.2f} s")
     for day in range(days):
-        files = {}
         for area in plan.areas:
             own = columns[day % WEEK, area]
             content = to_parquet(own | {"round": own["round"] + day // WEEK * WEEK * DAY})
-            files[area] = DayFile(served.run(store.history.add_file(content)), count_heard(own))
-        served.run(store.history.list_day(day, files, 0))
+            file = DayFile(served.run(store.history.add_file(content)), 0, 0, day * DAY)
+            served.run(store.history.list_day(Listing(area, day, file, [])))
     for area, round_ in ((area, round_) for area in plan.areas for round_ in range(UNSEALED)):
         snapshot = Snapshot.decode(week[area][round_])
         object.__setattr__(snapshot, "round", days * DAY + round_)
-        served.run(save_snapshot(store, snapshot, is_newest=True))
+        served.run(save_snapshot(store, snapshot))
+        served.run(save_progress(store, area, Progress(snapshot.round)))
 
 
 def timed(request) -> float:

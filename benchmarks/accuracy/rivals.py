@@ -2,24 +2,24 @@
 
 import numpy as np
 
-from fieldsum.recovery import field, prediction, rebuilding, silence
+from fieldsum.engine.answers import selection
+from fieldsum.engine.area import model
+from fieldsum.recovery import prediction, rebuilding
 
 
 def textbook_risk() -> None:
     """Spend the whole stated risk: 1.96 standard deviations at 95%."""
-    field.CAUTIOUS_MARGIN = field.LEAST_MARGIN = 1
+    selection.RISK_MARGIN = selection.CELL_MARGIN = 1
 
 
 def no_worst_case() -> None:
     """Predict every silent sensor, however many fall silent."""
-    silence.Silence.assess = lambda self, places, age, *_: silence.Silent(*np.zeros((2, len(age))))
+    model.suspects = lambda places, age, *_: np.zeros(len(age), bool)
 
 
 def worst_case_for_all() -> None:
     """Suspect every sensor that has been silent for two rounds."""
-    silence.Silence.assess = lambda self, places, age, has_probe, _: silence.Silent(
-        *[1.0 * (has_probe & (age >= 2))] * 2
-    )
+    model.suspects = lambda places, age, was_moving, has_probe, _: has_probe & (age >= 2)
 
 
 def sound_probes() -> None:
@@ -30,7 +30,7 @@ def sound_probes() -> None:
 
 def no_holes() -> None:
     """Calibrate by hiding single sensors, however large the silent patch is."""
-    prediction._hole_sizes = lambda xy, *_: (np.zeros(len(xy), int), np.ones(len(xy)))
+    prediction._hole_sizes = lambda others, _: (0 * others, np.ones(len(others)))
 
 
 RIVALS = {

@@ -60,7 +60,9 @@ def publish(deployment: Deployment, rounds: int) -> list[float]:
 
 def measure(stack: ExitStack, options: argparse.Namespace) -> dict[str, float]:
     folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-    config = site_config(folder, clock=Clock(time.time()), limits=Limits(subscribers=20_000))
+    config = site_config(
+        folder, clock=Clock(time.time(), speed=1e-3), limits=Limits(subscribers=20_000)
+    )
     deployment = stack.enter_context(deployed(config, [*QUERIES, BULKY]))
     if options.rival:
         deployment.kill("api-0")

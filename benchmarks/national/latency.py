@@ -15,8 +15,8 @@ from benchmarks.national.recording import Recording
 from benchmarks.national.service import SUBSCRIBERS_AN_API, Service
 from fieldsum.clock import Clock
 from fieldsum.cluster.layout import Role
-from fieldsum.engine.catalog import Catalog
 from fieldsum.engine.live.crew import share
+from fieldsum.engine.live.publisher import home_of
 
 PROCESSES = 6
 """Processes for the bases, and as many for the subscribers."""
@@ -78,10 +78,12 @@ async def measure_latency(
 
 
 def _map_worker(service: Service, recording: Recording) -> int:
-    """The worst one to lose: it merges the largest query."""
+    """The worst one to lose: it answers the largest query."""
     query = next(query for query in recording.queries if query.aggregate == "map")
-    catalog = Catalog(service.store.site.known, service.plan)
-    area, workers = catalog.entry_for(query).merged_at, range(service.config.workers)
+    area, workers = (
+        home_of(query, service.store.site.known.installed),
+        range(service.config.workers),
+    )
     return next(w for w in workers if area in share(service.plan.areas, len(workers), workers, w))
 
 

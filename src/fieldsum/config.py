@@ -8,9 +8,10 @@ import hmac
 import json
 import secrets
 import tomllib
+from datetime import datetime
 from ipaddress import IPv4Address
 from pathlib import Path
-from typing import Annotated, Literal, Self, get_args
+from typing import Annotated, Any, Literal, Self, get_args
 from urllib.parse import urlsplit
 
 import tomli_w
@@ -103,12 +104,17 @@ class Base(Address):
 class StoreConfig(_Section):
     members: tuple[Member, ...]
     tls: bool = False
-    raw_days: float = Field(default=400, gt=0)
-    """How long deliveries are kept, and so how far back a new question can be asked."""
     derived_days: float = Field(default=30, gt=0)
-    """How long rebuilt fields are kept."""
+    """How long the snapshots of a sealed day are kept, for what they say of the network."""
     heap_mb: int = Field(default=600, ge=64)
     """Near this, a member gives up cached blocks: see journal/three-years-of-answers.md."""
+
+    @model_validator(mode="before")
+    @classmethod
+    def _drop_raw_days(cls, given: Any) -> Any:
+        """Earlier releases wrote this into every config. Deliveries are now kept for good."""
+        is_table = isinstance(given, dict)
+        return {k: v for k, v in given.items() if k != "raw_days"} if is_table else given
 
     @model_validator(mode="after")
     def _check(self) -> Self:
@@ -243,6 +249,17 @@ class Config(_Section):
             if base.id == id_:
                 return base
         raise ConfigError(f"no base {id_}: the config has {[base.id for base in self.bases]}")
+
+    def clock_error(self, start: datetime) -> str | None:
+        """Say so if the sensors are real, and the clock does not count from the site's start."""
+        zero_unix_s = self.clock.start_unix_s - self.clock.start_s
+        if self.simulation or self.clock.speed != 1 or abs(zero_unix_s - start.timestamp()) < 1:
+            return None
+        return f"clock.start_unix_s is refused: the site starts at {start.timestamp():.0f}"
+
+    def check_clock(self, start: datetime) -> None:
+        if error := self.clock_error(start):
+            raise ConfigError(error)
 
     def logged_in_as(self, login: str) -> Self:
         """The same config, for a process with the rights that store/permissions.py gives it."""

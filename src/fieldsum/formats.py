@@ -15,9 +15,9 @@ FIRST = 1
 
 STORED = {
     "queries": 1,
-    "answers": 1,
+    "answers": 2,
     # Each day's readings, as Parquet files.
-    "history": 1,
+    "history": 2,
     "alerts": 2,
     # Users, their tokens, and the audit log.
     "accounts": 1,
@@ -26,8 +26,8 @@ STORED = {
     "plan": 2,
     # Raw data from the bases, in the store and in each base's journal.
     "deliveries": 2,
-    # All that is in the streams which can be recomputed: checkpoints, snapshots and mail.
-    "derived": 2,
+    # All that is in the streams which can be recomputed: snapshots, leases and marks of progress.
+    "derived": 3,
 }
 """The store keeps a copy of this table, and no role starts unless the two agree."""
 

@@ -20,7 +20,6 @@ from fieldsum.api.alerting.webhooks import call_webhook
 from fieldsum.api.server import open_server
 from fieldsum.cli import app
 from fieldsum.client import Client, RefusedError
-from fieldsum.engine.live.archive import save_snapshot
 from fieldsum.planner.codec import decode_plan
 from fieldsum.ports import free_ports
 from fieldsum.query.members import members
@@ -28,6 +27,7 @@ from tests.api.running import GAUGES, MEAN, NOW_ROUND, deployed, site_config
 from tests.api.test_alerts import receiver  # noqa: F401
 from tests.api.test_field import snapshot
 from tests.docs import code_blocks
+from tests.history.field import store_newest
 from tests.store.running import PATIENCE_S
 
 FLOODED = replace(GAUGES, name="flooded", aggregate="count_above")
@@ -108,8 +108,8 @@ def test_a_flood_is_mailed_with_its_gauges_by_name_and_is_acknowledged(cluster, 
     levels[[deep, deepest]] = 2.5, 3.25
     for area, sensors in plan.areas.items():
         field = snapshot(site, area, sensors, NOW_ROUND)
-        field.fields["level"].mean[:] = levels[sensors]
-        cluster.run(save_snapshot(cluster.store, field, is_newest=True))
+        field.fields["level"].value[:] = levels[sensors]
+        cluster.run(store_newest(cluster.store, field))
     cluster.publish(FLOODED, NOW_ROUND)
 
     body = mail.take("duty", "ALARM (critical): flooded")

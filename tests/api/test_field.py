@@ -9,13 +9,13 @@ import shapely
 
 from fieldsum.api.outlines import heart_of, outlines_of
 from fieldsum.api.routes.network import _trace_routes
-from fieldsum.engine.live.archive import save_snapshot
-from fieldsum.engine.snapshot import Field, HealthTable, Snapshot
+from fieldsum.engine.snapshot import HealthTable, Snapshot
 from fieldsum.planner.codec import decode_plan
 from fieldsum.sim.examples.build import make_workload
 from fieldsum.sim.examples.catalogue import example
 from fieldsum.units import YEAR_S
 from tests.api.running import deployed, site_config
+from tests.history.field import store_newest, within
 
 MEAN_PER_ID, BOUND = 0.01234, 0.5
 
@@ -23,15 +23,13 @@ MEAN_PER_ID, BOUND = 0.01234, 0.5
 def snapshot(site, area, sensors, round_):
     """Only sensors with even ids are heard. They form one chain to the base."""
     heard = sensors % 2 == 0
-    field = Field.within(
-        np.float32(sensors * MEAN_PER_ID), np.full(len(sensors), BOUND, "f4"), heard
-    )
+    field = within(sensors * MEAN_PER_ID, np.full(len(sensors), BOUND), heard)
     fields = dict.fromkeys(site.carries, field)
     last_heard, health = np.int32(np.where(heard, round_, -1)), HealthTable.empty(len(sensors))
     health.round[heard], health.parent[heard] = round_, [area, *sensors[heard][:-1]]
     health.charge_mah[heard] = site.battery_mah * (round_ + 1) * site.round_s / (10 * YEAR_S)
     heard_by = np.int32(np.where(heard, area, -1))
-    return Snapshot(area, round_, fields, last_heard, heard_by, health, {area: round_})
+    return Snapshot(area, round_, fields, last_heard, heard_by, health, round_)
 
 
 @pytest.fixture(scope="module")
@@ -41,7 +39,7 @@ def served(tmp_path_factory):
         areas = list(decode_plan(deployment.run(deployment.store.plan())).areas.items())
         for (area, sensors), round_ in [*((each, 7) for each in areas), (areas[0], 8)]:
             closed = snapshot(deployment.site, area, sensors, round_)
-            deployment.run(save_snapshot(deployment.store, closed, is_newest=True))
+            deployment.run(store_newest(deployment.store, closed))
         yield deployment
 
 

@@ -99,7 +99,7 @@ async def test_a_cancellation_on_one_server_shows_at_once_on_the_other(start):
 
 
 async def test_a_query_cancelled_before_the_clock_starts_is_never_due(start, store):
-    server = await start(clock=Clock(time.time() + 3600))
+    server = await start(clock=Clock(time.time() + 3600, speed=2))
     await server.http.delete("/queries/mean")
     assert not (await store.queries.get("mean")).is_due(0)
 

@@ -23,7 +23,7 @@ def test_the_shipped_config_names_every_role_and_the_slow_starters_come_before_t
     [
         ("tls = true", "tls = false", "store: members that are not on loopback need tls"),
         ("workers = 2", "workers = 0", "workers: Input should be greater"),
-        ("raw_days", "raw_dais", "store.raw_dais: Extra inputs"),
+        ("derived_days", "derived_dais", "store.derived_dais: Extra inputs"),
         ("port = 8080 },", "port = 8080 ,", "not TOML: .* line 9"),
         (", gate_port = 6223", "", "needs a peer_port and a gate_port"),
     ],

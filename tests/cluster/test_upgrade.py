@@ -114,7 +114,7 @@ async def test_an_upgrade_that_dies_between_two_renames_is_finished_by_the_next(
 async def test_a_running_store_is_upgraded_in_place_once_its_users_have_stopped(config, store):
     save_config(config, path := config.data / "fieldsum.toml")
     await store.queries.save(QUERY)
-    await store.checkpoints.put("9", b"in the old format")
+    await store.health.put("9", b"in the old format")
     async with Store.open(config.logged_in_as("api"), PATIENCE_S):
         await store.set_formats(STORED | {"derived": FIRST})
         with pytest.raises(upgrading.UpgradeError, match="stop the engine workers"):
@@ -123,7 +123,7 @@ async def test_a_running_store_is_upgraded_in_place_once_its_users_have_stopped(
         await Store.connect(config.logged_in_as("engine"), PATIENCE_S)
     await upgrading.upgrade(path, None, print)
     async with Store.open(config.logged_in_as("engine"), PATIENCE_S) as engine:
-        assert await engine.checkpoints.get("9") is None
+        assert await engine.health.get("9") is None
         assert await engine.queries.all() == [QUERY]
     assert len(list(config.data.glob("backups/before-*/manifest.json"))) == 1
 

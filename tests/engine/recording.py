@@ -1,5 +1,6 @@
 """What two bases deliver over some rounds, to be played to an engine in any order."""
 
+import asyncio
 from dataclasses import dataclass
 from functools import cache
 
@@ -17,6 +18,7 @@ from fieldsum.site import Site
 ROUNDS = 18
 ROUND_S = 600
 BRANCHES = 4
+POLL_S = 0.05
 
 
 @dataclass(frozen=True)
@@ -34,6 +36,29 @@ class Recording:
     def holds(self, answer: Answer) -> bool:
         truth = self.moisture[answer.round, answer.contributors.ids()].mean()
         return abs(answer.value - truth) <= answer.bound + 1e-4
+
+
+class HandClock:
+    speed = 1.0
+
+    def __init__(self, time_s=0.0):
+        self.time_s = time_s
+
+    def told_by(self, unix_s):
+        return self
+
+    def now_s(self):
+        return self.time_s
+
+    def next_round(self, round_s):
+        return int(self.time_s // round_s) + 1
+
+    def wall_delay_s(self, until_s):
+        return POLL_S
+
+    async def sleep_until(self, until_s):
+        while self.time_s < until_s:
+            await asyncio.sleep(POLL_S)
 
 
 def mean(name: str, **changes) -> Query:

@@ -8,7 +8,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from fieldsum.engine.answers.partial import Partials
+from fieldsum.engine.area import model as area_model
 from fieldsum.engine.area.model import AreaModel
 from fieldsum.engine.snapshot import Snapshot
 from fieldsum.protocol.backhaul import Delivery, DeliveryError, Health, Readings, split_by_area
@@ -24,7 +24,7 @@ def model():
 
 def add(model, *readings, round_=0, health=()):
     model.add(Delivery(recording().west, recording().west, round_, readings, health))
-    return model.snapshot(round_, {}, is_first=True)
+    return model.snapshot(round_)
 
 
 @pytest.mark.parametrize(
@@ -45,7 +45,7 @@ def test_a_reading_that_cannot_be_true_or_says_too_little_makes_no_contributor(
 ):
     snapshot = add(model, Readings(channel, (int(model.sensors[0]),), (low,), (high,)))
     assert not any(field.heard.any() for field in snapshot.fields.values())
-    assert np.isfinite(snapshot.fields["moisture"].mean + snapshot.fields["moisture"].bound).all()
+    assert np.isfinite(snapshot.fields["moisture"].lower + snapshot.fields["moisture"].upper).all()
 
 
 def test_strangers_and_sensors_named_twice_are_dropped_and_the_rest_kept(model):
@@ -53,14 +53,35 @@ def test_strangers_and_sensors_named_twice_are_dropped_and_the_rest_kept(model):
     stranger = int(recording().plan.areas[recording().east][0])
     ids = (first, second, second, stranger, -1, 10**9)
     field = add(model, Readings(0, ids, (200,) * 6, (207,) * 6, ids[3:])).fields["moisture"]
-    assert np.flatnonzero(field.heard | field.failed).tolist() == [0]
+    assert np.flatnonzero(field.state).tolist() == [0]
 
 
-def test_a_second_reading_is_believed_only_if_it_narrows_the_first(model):
+def test_a_second_reading_narrows_the_first_or_else_puts_both_in_dispute(model):
     sensor = (int(model.sensors[0]),)
-    for low, high, believed in (192, 207, 19.95), (300, 307, 19.95), (200, 207, 20.35):
+    for low, high, ends in (
+        (192, 207, (19.2, 20.7)),
+        (200, 207, (20, 20.7)),
+        (300, 307, (19.2, 30.7)),
+    ):
         field = add(model, Readings(0, sensor, (low,), (high,))).fields["moisture"]
-        assert field.mean[0] == pytest.approx(believed)
+        assert (field.lower[0], field.upper[0], field.heard[0]) == (*ends, low < 300)
+
+
+@pytest.mark.parametrize("is_forged_first", [True, False])
+def test_sources_that_contradict_each_other_widen_the_answer_and_it_says_so(is_forged_first):
+    story = Story()
+    sensors = tuple(story.recording.plan.areas[story.east][:5].tolist())
+    forged = Delivery(story.east, story.west, 0, (Readings(0, sensors, (0,) * 5, (0,) * 5),))
+    if is_forged_first:
+        story.engine.deliver(forged)
+    story.play([0])
+    story.engine.deliver(forged)
+    story.play([1])
+    answer, ids = story.answers("all", 0)[-1], np.arange(story.recording.site.sensor_count)
+    assert answer.status == "degraded" and "contradict each other about 5" in answer.reason
+    truth = story.recording.moisture[0]
+    for mean in truth.mean(), np.where(np.isin(ids, sensors), 0, truth).mean():
+        assert answer.region_lower <= mean <= answer.region_upper
 
 
 def test_the_latest_sound_health_report_is_kept(model):
@@ -75,12 +96,19 @@ def test_the_latest_sound_health_report_is_kept(model):
 
 
 @pytest.mark.parametrize("spoilt", [math.nan, math.inf])
-def test_a_partial_that_is_not_finite_is_refused_and_the_next_round_is_unharmed(
+def test_records_that_are_not_finite_are_never_ok_and_the_next_round_is_unharmed(
     monkeypatch, spoilt
 ):
-    story, of = Story(), Partials.of
+    story, rebuild = Story(), area_model.rebuild
+
+    def spoil(*arguments):
+        field = rebuild(*arguments)
+        return replace(
+            field, **{k: getattr(field, k) + spoilt for k in ("value", "lower", "upper")}
+        )
+
     with monkeypatch.context() as patch:
-        patch.setattr(Partials, "of", lambda p, e: replace(of(p, e), heard=of(p, e).heard + spoilt))
+        patch.setattr(area_model, "rebuild", spoil)
         story.play([0])
     story.play([1])
     assert [story.answers("all", round_)[0].status for round_ in (0, 1)] == ["refused", "ok"]

@@ -6,8 +6,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from fieldsum.engine.answers import merger
-from fieldsum.engine.answers.partial import Partials
+from fieldsum.engine.answers import plain
 from fieldsum.engine.area import rounds
 from fieldsum.protocol.backhaul import Delivery
 from tests.engine.recording import ROUND_S, ROUNDS, mean
@@ -68,7 +67,6 @@ def test_a_backlog_that_comes_with_news_of_a_query_still_revises_the_others(stor
 def test_a_backlog_older_than_the_engines_memory_is_merged_with_what_the_store_kept(story):
     story.play(range(2))
     story.play(range(2, ROUNDS - 1), story.west)
-    assert merger.HELD_ROUNDS < ROUNDS - 4
     story.engine.crash()
     story.engine.restart((ROUNDS - 1) * ROUND_S)
     for round_ in range(2, ROUNDS - 1):
@@ -224,8 +222,8 @@ def test_the_record_holds_each_sum_once_and_every_contributor_is_in_one(story, t
 
 
 def test_a_query_that_cannot_be_worked_out_is_refused_and_spoils_no_other(story, monkeypatch):
-    of = Partials.of
-    monkeypatch.setattr(Partials, "of", lambda p, e: 1 / 0 if e.query.name == "east" else of(p, e))
+    of = plain._answer
+    monkeypatch.setattr(plain, "_answer", lambda *a: 1 / 0 if a[1].name == "east" else of(*a))
     story.play(range(4))
     [refusal] = story.answers("east", 1)
     assert "failed to work it out" in refusal.reason
@@ -233,10 +231,12 @@ def test_a_query_that_cannot_be_worked_out_is_refused_and_spoils_no_other(story,
     assert story.answers("all", 3)[0].status == "ok"
 
 
-def test_rounds_older_than_any_backlog_are_refused_without_being_solved(story):
+def test_a_backlog_of_any_age_is_a_revision(story):
     story.play(range(2))
     story.engine.crash()
-    story.engine.restart(1000 * ROUND_S)
-    story.wait_until(1002 * ROUND_S)
-    assert "solved only" in story.answers("all", 2)[0].reason
-    assert {a.round for a in story.engine.record.answers if a.query == "all"} == set(range(1002))
+    story.engine.restart(200 * ROUND_S)
+    story.wait_until(202 * ROUND_S)
+    assert {a.round for a in story.engine.record.answers if a.query == "all"} == set(range(202))
+    story.deliver(2)
+    story.wait_until(203 * ROUND_S)
+    assert [answer.status for answer in story.answers("all", 2)] == ["refused", "ok"]

@@ -1,35 +1,23 @@
-"""No accepted query may stop another: whatever fails is refused alone, in its own round."""
+"""No accepted query may stop or delay another: whatever fails is refused alone, in its round."""
 
+import asyncio
 import math
 from dataclasses import replace
 
 import pytest
 
-from fieldsum.engine import mail
-from fieldsum.engine.answers import merger
-from fieldsum.engine.mail import TOO_LARGE, Report, encode_letter, split
+from fieldsum.engine.answers import plain
+from fieldsum.engine.history.reader import History
+from fieldsum.query.grammar import LanguageError
+from fieldsum.query.language import parse
 from fieldsum.query.model import QueryError
-from fieldsum.store import log
-from tests.engine.recording import mean
+from tests.engine.recording import mean, recording
 from tests.engine.test_worker import live  # noqa: F401
 
 QUANTILES = [replace(mean(f"q{n}"), aggregate="quantile", quantile=n / 31) for n in range(1, 31)]
 
 
-def test_a_report_is_cut_to_fit_the_store_and_only_the_heaviest_partials_are_refused():
-    heavy = {f"heavy-{number}": bytes(300_000) for number in range(120)}
-    letters = split(Report(1, 2, 3, 4, {"huge": bytes(9_000_000)} | heavy | {"light": b"x"}))
-    assert all(len(encode_letter(letter)) < log.MAX_RECORD_BYTES for letter in letters)
-    assert letters[0].partials["light"] == b"x"
-    sent = {name: data for letter in letters for name, data in letter.partials.items()}
-    refused = [name for name, data in sent.items() if data == TOO_LARGE]
-    assert len(sent) == 122 and refused == [*list(heavy)[106:], "huge"]
-
-
-async def test_queries_that_overfill_a_record_together_are_all_answered(live, monkeypatch):  # noqa: F811
-    monkeypatch.setattr(log, "MAX_RECORD_BYTES", 25_000)
-    monkeypatch.setattr(mail, "LETTER_BYTES", 10_000)
-    monkeypatch.setattr(live.store.checkpoints.__class__, "put", _nothing)
+async def test_many_heavy_queries_are_all_answered(live):  # noqa: F811
     await live.store.queries.save_all(QUANTILES)
     async with live.worker():
         await live.play(range(2))
@@ -37,39 +25,64 @@ async def test_queries_that_overfill_a_record_together_are_all_answered(live, mo
             assert (await live.answers(query.name, 1))[0].status != "refused"
 
 
-async def _nothing(*_):
-    """A checkpoint is over the small record that the test allows."""
-
-
-@pytest.mark.parametrize("trouble", ["partial", "answer", "crash", "channel"])
+@pytest.mark.parametrize("trouble", ["answer", "crash", "channel"])
 async def test_a_query_that_fails_is_refused_alone_and_at_once(live, monkeypatch, trouble):  # noqa: F811
-    bad, merge = mean("bad", min_coverage=0.01), merger.merge
+    bad, answer_of = mean("bad", min_coverage=0.01), plain._answer
 
-    def merge_badly(site, query, *arguments):
-        answer = merge(site, query, *arguments)
+    def answer_badly(site, query, *arguments):
+        answer = answer_of(site, query, *arguments)
         if query.name == "bad" and trouble == "crash":
             raise MemoryError
         return replace(answer, reason="x" * 9_000_000) if query.name == "bad" else answer
 
-    if trouble == "partial":
-        monkeypatch.setattr(mail, "MAX_REPORT_BYTES", 30_000)
-        await live.store.queries.save_all(QUANTILES)
-        bad = replace(QUANTILES[0], name="bad")
-    elif trouble == "channel":
+    if trouble == "channel":
         bad = replace(bad, channel="retired")
     else:
-        monkeypatch.setattr(merger, "merge", merge_badly)
+        monkeypatch.setattr(plain, "_answer", answer_badly)
     await live.store.queries.save(bad)
     async with live.worker():
         await live.play(range(2))
         assert (await live.answers("bad", 1))[0].status == "refused"
 
 
-async def test_a_damaged_letter_stops_no_area(live):  # noqa: F811
-    for area in (live.recording.west, live.recording.east):
-        await live.store.mail.post(area, 0, b"damaged")
+async def test_a_table_that_never_ends_delays_no_other_query(live, monkeypatch):  # noqa: F811
+    table = History.table
+
+    async def slowly(history, sites, query, *arguments):
+        return await (
+            asyncio.Future() if query.name == "slow" else table(history, sites, query, *arguments)
+        )
+
+    monkeypatch.setattr(History, "table", slowly)
+    for name in "slow", "quick":
+        sql = "SELECT basin, AVG(moisture) FROM sensors GROUP BY basin"
+        await live.store.queries.save(parse(sql, live.recording.site, 0, name).query)
     async with live.worker():
-        await live.play(range(2))
+        await live.play(range(3))
+        await live.answers("quick", 2)
+
+
+@pytest.mark.parametrize(
+    "condition",
+    [
+        " AND ".join(f"moisture < (SELECT AVG(moisture) + {n} FROM sensors)" for n in range(20)),
+        " OR ".join(f"DISTANCE('b00-probe-001') < {n} KM" for n in range(1, 3000)),
+        "moisture > " + "IF(1 > " * 15 + "1" + ", 1, 2)" * 15,
+    ],
+    ids=["subqueries", "long", "nested"],
+)
+def test_a_statement_that_would_take_long_to_compile_is_refused(condition):
+    condition = condition.replace("b00-probe-001", recording().site.names[0])
+    with pytest.raises(LanguageError, match="too large"):
+        parse(f"SELECT name FROM sensors WHERE {condition}", recording().site, 5)
+
+
+async def test_a_damaged_snapshot_stops_no_answer(live):  # noqa: F811
+    await live.store.fields.put(f"{live.recording.west}.0.0", b"damaged")
+    live.clock.time_s = 20 * 600
+    await live.deliver(20)
+    async with live.worker():
+        assert (await live.answers("all", 20))[0].status == "ok"
 
 
 async def test_a_query_that_could_not_be_read_back_is_never_saved(store):

@@ -9,15 +9,16 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from fieldsum.engine.history.answers import answer_of
-from fieldsum.engine.history.columns import columns_of
-from fieldsum.engine.history.selection import Readings, select
+from fieldsum.engine.answers.columns import columns_of
+from fieldsum.engine.answers.selection import Readings, members_of, select
+from fieldsum.engine.answers.tables import answer_of
 from fieldsum.query.grammar import KEYWORDS, LanguageError, tokenize
 from fieldsum.query.language import parse
 from fieldsum.query.model import Answer
 from fieldsum.query.tables import duck
+from fieldsum.recovery.field import State
 from fieldsum.site.history import SiteHistory
-from tests.history.field import snapshot, workload
+from tests.history.field import records, workload
 
 STORM_ROUND = 170
 QUESTIONS = (Path(__file__).parent / "questions.sql").read_text().splitlines()
@@ -29,22 +30,26 @@ def stored(kind):
     """`noisy` is what an engine knows, `true` the truth, and `heard` the truth that was heard."""
     site, rounds = workload().site, range(STORM_ROUND + 40)
     ids = np.arange(site.sensor_count)
-    snapshots = {r: snapshot(0, ids, r, exact=kind != "noisy").encode() for r in rounds}
-    columns = columns_of(site.channels, ids, ids, rounds, snapshots)
+    made = (records(ids, round_, exact=kind != "noisy") for round_ in rounds)
+    columns = columns_of(site.carries, ids, ids, rounds, made)
     if kind != "noisy":
         columns["silent_rounds"] = stored("noisy")["silent_rounds"]
     for channel in site.carries if kind == "heard" else ():
-        columns[f"{channel}_failed"] = ~stored("noisy")[f"{channel}_heard"]
+        columns[f"{channel}_state"][stored("noisy")[f"{channel}_state"] != State.HEARD] = (
+            State.FAILED
+        )
     return columns
 
 
 def answer(sql, kind="noisy", now=STORM_ROUND + 40):
-    sites, readings = SiteHistory(workload().site), Readings([], [stored(kind)], 1, 1, 0)
+    sites, readings = SiteHistory(workload().site), Readings([], stored(kind), 1, 1, 0)
     statement = parse(sql, sites.installed, now, once=True)
 
     def run(plan):
         inner = list(map(run, plan.subqueries))
-        return select(duck.connect(), sites, plan, readings, inner, 0.95, 100_000)
+        return select(
+            duck.connect(), sites, plan, members_of(sites, plan, 0.95), readings, inner, 100_000
+        )
 
     return statement.plan and answer_of(sites, statement.query, run(statement.plan), 0)
 

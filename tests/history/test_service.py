@@ -78,7 +78,7 @@ def test_a_server_with_a_damaged_or_empty_disk_gives_the_same_answer(client, ser
 
 def test_history_outlives_the_snapshots(client, served):
     before = client.readings(GAUGE, end="2027-03-02")
-    for key in served.run(served.store.fields.keys(f"*.{FIRST_ROUND}")):
+    for key in served.run(served.store.fields.keys(f"*.*.{FIRST_ROUND}")):
         served.run(served.store.fields.delete(key))
     served.kill("api-0")
     served.start_api(0)
@@ -135,6 +135,7 @@ def test_a_standing_table_is_published_revised_and_edited_under_one_name(client,
         (NOW_ROUND, NOW_ROUND + 1),
         (NOW_ROUND + 1, None),
     ]
+    served.worker_clock.time_s += served.site.round_s
     store(NOW_ROUND + 1)
     eventually(lambda: len(answers()) == 3)
     served.kill("api-0")
@@ -149,7 +150,7 @@ def test_a_standing_table_is_published_revised_and_edited_under_one_name(client,
 def test_a_late_backlog_reaches_a_day_that_was_already_sealed(client, served):
     sql = "SELECT COUNT(*) FROM readings WHERE NOT heard BETWEEN ROUND 200 AND ROUND 210"
     assert client.ask(sql)["count"].sum() > 0
-    served.run(store_rounds(served.store, range(200, 211), exact=True, is_late=True))
+    served.run(store_rounds(served.store, range(200, 211), loss=0))
     eventually(lambda: client.ask(sql)["count"].sum() == 0)
 
 

@@ -8,9 +8,10 @@ import numpy as np
 
 from benchmarks.accuracy.network import quantise
 from benchmarks.truth import is_within, true_readings, truth
-from fieldsum.engine.answers.past import answer_from
+from fieldsum.engine.answers.columns import columns_of
+from fieldsum.engine.answers.plain import answer_plain
+from fieldsum.engine.answers.selection import Readings
 from fieldsum.engine.area.model import AreaModel
-from fieldsum.engine.catalog import Catalog
 from fieldsum.planner.install import make_plan
 from fieldsum.planner.plan import Plan
 from fieldsum.protocol.backhaul import Delivery
@@ -66,21 +67,18 @@ class Plot:
         found = quantise(SimpleNamespace(site=self.site, world=world), self.plan, 0, heard)
         self.deliveries.append(Delivery(self.area, self.area, self.round, tuple(found)))
         self.model.add(self.deliveries[-1])
-        self.model.readings.forget_before(self.round - 30)
         if look:
-            self.snapshot = self.model.snapshot(self.round, {}, is_first=True)
+            self.snapshot = self.model.snapshot(self.round)
             self.field = self.snapshot.fields["level"]
-        else:
-            self.model.pass_over(self.round)
 
     def rest(self, rounds: int, silent=(), loss: float = 0.02) -> None:
         for _ in range(rounds):
             self.play(self.calm(), silent, loss, look=False)
 
     def answer(self, query: Query) -> Answer:
-        entry = Catalog(self.sites, self.plan).entry_for(query)
-        snapshots = {self.area: self.snapshot}
-        return answer_from(self.site, self.plan, [entry], self.round, snapshots, 0.0)[0]
+        ids, rounds = self.model.sensors, range(self.round, self.round + 1)
+        columns = columns_of(["level"], ids, ids, rounds, [self.snapshot.fields])
+        return answer_plain(self.sites, [query], rounds, Readings([], columns), 0.0)[0]
 
     def truth(self, query: Query, over: np.ndarray | None = None) -> np.ndarray:
         region, readings = members(self.site, query), true_readings(self.site, query, self.readings)

@@ -41,7 +41,7 @@ def test_every_aggregate_is_within_its_bound(field, is_planned):
 def test_a_heard_sensor_is_pinned_within_its_tolerance():
     plot = Plot()
     plot.play(plot.calm())
-    assert (np.abs(plot.field.mean - plot.readings) <= plot.field.bound + 1e-9).all()
+    assert (np.abs(plot.field.value - plot.readings) <= plot.field.bound + 1e-9).all()
     assert plot.field.bound.max() <= plot.site.channels[0].tolerance
 
 
@@ -53,6 +53,14 @@ def test_the_bound_on_a_mean_is_about_twice_what_would_just_hold():
         answer = plot.answer(QUERIES[0])
         shares.append(abs(answer.value - 1.23) / answer.bound)
     assert 0.4 < np.quantile(shares, 0.95) < 0.6
+
+
+def test_a_probe_that_rests_at_its_minimum_reads_exactly_that():
+    plot = Plot()
+    plot.play(np.full(SENSORS, -5.0), silent=np.arange(30))
+    for query in ask("mean"), ask("max"), ask("min"):
+        assert (plot.answer(query).region_value, plot.answer(query).region_bound) == (-5, 0)
+    assert plot.answer(ask("count_above", threshold=-5)).region_upper == 0
 
 
 def test_a_count_that_was_asked_at_the_start_is_exact_and_lists_just_its_gauges():

@@ -5,13 +5,18 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from fieldsum.engine.answers.past import Rebuilder
-from fieldsum.engine.area.model import SUSPICION_S
+from fieldsum.engine.area.model import AreaModel
+from fieldsum.recovery.field import State
+from fieldsum.recovery.rebuilding import rounds_needed
 from fieldsum.sim.examples.spec import LEVEL
 from tests.recovery.plot import SENSORS, Plot, ask
 
 MEAN, MAP, HIGHEST = ask("mean"), ask("map", 0.5, cell_m=1500), ask("max", 0.25)
 FLOODED = ask("count_above", 9, threshold=2.0)
+
+
+def suspected(plot):
+    return plot.field.state == State.SUSPECT
 
 
 def share_held(plot, queries, rounds, play):
@@ -32,7 +37,7 @@ def test_patches_that_are_lost_as_a_front_passes_are_within_their_bounds():
         lost[:] = [*lost[-2:], plot.nearest(plot.rng.choice([3, 20, 60]))]
         wet = np.tanh((200 * plot.round - west_m).clip(0) / 1500)
         plot.play(plot.calm() + wet * gain, np.concatenate(lost))
-        is_within = np.abs(plot.field.mean - plot.readings) <= plot.field.bound
+        is_within = np.abs(plot.field.value - plot.readings) <= plot.field.bound
         covered.extend(is_within[~plot.field.heard])
 
     queries = MEAN, MAP, HIGHEST, FLOODED, ask("min"), ask("quantile", quantile=0.9)
@@ -67,14 +72,14 @@ def test_sensors_that_were_never_heard_are_predicted_from_their_neighbours():
     plot.play(plot.calm(), np.arange(30))
     assert plot.holds(MEAN)[1]
     assert plot.answer(MEAN).region_bound < 0.02
-    assert not plot.field.suspicion.any()
+    assert not suspected(plot).any()
 
 
 def test_with_too_few_heard_to_calibrate_the_rest_are_within_the_surge():
     plot = Plot()
     plot.rest(3, loss=0)
     plot.play(plot.calm() + 1.9 * (np.arange(SENSORS) > 2), np.arange(3, SENSORS))
-    assert (np.abs(plot.field.mean - plot.readings) <= plot.field.bound + 1e-9).all()
+    assert (np.abs(plot.field.value - plot.readings) <= plot.field.bound + 1e-9).all()
     assert plot.answer(replace(MEAN, min_coverage=0)).status == "degraded"
 
 
@@ -88,8 +93,7 @@ def test_gauges_that_drown_unannounced_never_give_an_ok_no_flood(is_one_patch):
     plot = Plot([FLOODED])
     plot.rest(60)
     gauges = plot.nearest(25) if is_one_patch else plot.rng.choice(SENSORS, 25, replace=False)
-    # One patch looks like a lost relay, until the network has had time to route round it.
-    drown(plot, gauges, 7 if is_one_patch else 1)
+    drown(plot, gauges, 2)
     assert share_held(plot, [MEAN, FLOODED, HIGHEST], 40, lambda: drown(plot, gauges, 1)) == 1
     for query in FLOODED, HIGHEST:
         assert "may be under water" in plot.answer(query).reason
@@ -99,25 +103,82 @@ def test_gauges_that_drown_unannounced_never_give_an_ok_no_flood(is_one_patch):
     assert plot.answer(FLOODED).status == "ok"
 
 
-def test_the_worst_case_is_the_same_when_a_round_is_rebuilt_and_ends_in_the_end():
+def test_the_worst_case_is_the_same_when_a_round_is_rebuilt_and_time_alone_never_ends_it():
     plot = Plot([FLOODED])
     plot.rest(60)
-    drown(plot, np.arange(25), 40)
-    rebuilder = Rebuilder(plot.sites, plot.plan, plot.area)
-    rebuilder.add(plot.deliveries, plot.round)
-    rebuilt = rebuilder.snapshot(plot.round).fields["level"]
-    assert np.array_equal(rebuilt.suspicion, plot.field.suspicion)
+    drown(plot, np.arange(25), 3)
+    plot.rest(600, np.arange(25))
+    drown(plot, np.arange(25), 1)
+    assert plot.answer(FLOODED).status == "degraded" and plot.holds(FLOODED)[1]
 
-    plot.rest(int(SUSPICION_S // plot.site.round_s), np.arange(25))
-    plot.play(plot.calm(), np.arange(25))
-    assert plot.answer(FLOODED).status == "ok"
+    first = plot.round - 5
+    earlier = {each: plot.model.snapshot(each).fields for each in rounds_needed(first)}
+    rebuilt = AreaModel(plot.sites, plot.plan, plot.area, first, earlier)
+    for delivery in plot.deliveries:
+        rebuilt.add(delivery)
+    for name, part in vars(rebuilt.snapshot(plot.round).fields["level"]).items():
+        assert part == pytest.approx(getattr(plot.field, name), nan_ok=True)
+
+
+@pytest.mark.parametrize("change_m", [2.4, -2.4])
+def test_one_gauge_that_falls_silent_while_moving_fast_may_be_anywhere_within_its_reach(change_m):
+    plot = Plot()
+    plot.rest(30)
+    for share in np.arange(1, 90).clip(max=6) / 6:
+        readings = plot.calm()
+        readings[7] += share * change_m
+        plot.play(readings, [7] * int(share > 0.5), 0.02, look=plot.round in (34, 117))
+        if plot.round in (35, 118):
+            for query in HIGHEST, ask("min", 0.25), FLOODED:
+                assert plot.holds(query)[1]
+    assert np.flatnonzero(suspected(plot)).tolist() == [7]
+
+
+def test_a_bound_does_not_depend_on_the_error_that_was_asked_for():
+    plot = Plot()
+    plot.rest(30)
+    drown(plot, np.arange(12), 4)
+    for query in MEAN, FLOODED, HIGHEST:
+        answers = [plot.answer(replace(query, max_error=error)) for error in (0.001, 0.02, 5, 50)]
+        assert len({(a.region_value, a.region_lower, a.region_upper) for a in answers}) == 1
+
+
+def test_the_figure_is_the_best_estimate_and_there_is_none_with_no_basis():
+    plot = Plot([FLOODED])
+    plot.rest(30)
+    drown(plot, plot.nearest(200), 4)
+    answer = plot.answer(FLOODED)
+    assert (answer.region_value, answer.region_lower) == (0, 0)
+    assert answer.region_bound == answer.region_upper >= 200
+
+    plot.rest(10, np.arange(SENSORS))
+    plot.play(plot.calm(), np.arange(SENSORS))
+    assert np.isnan(plot.field.value).all() and np.isfinite(plot.field.upper).all()
+
+
+def test_a_cluster_that_was_never_heard_shares_the_error_of_its_guess():
+    held = []
+    for seed in range(12):
+        plot = Plot(seed=seed)
+        cluster = plot.nearest(40)
+        plot.resting[cluster] = 1.3  # No stranger than any one sensor, but all alike.
+        plot.play(plot.calm(), cluster)
+        held.append(plot.holds(MEAN)[1])
+    assert all(held)
+
+
+def test_gauges_that_a_weir_holds_on_the_threshold_are_not_counted_as_surely_over_it():
+    query = ask("count_above", 50, threshold=1.0)
+    plot = Plot([query])
+    plot.play(np.minimum(plot.calm() + 0.3, 1.0), np.arange(100))
+    assert plot.holds(query)[1]
 
 
 def test_a_site_may_declare_how_far_and_how_fast_the_water_rises():
     plot = Plot(channel=replace(LEVEL, surge=3.0, surge_s=12 * 600))
     plot.rest(60, loss=0)
     drown(plot, np.arange(25), 4)
-    assert plot.field.rise[:25] == pytest.approx(1.0)
+    assert plot.field.bound[:25] == pytest.approx(1.2, abs=0.2)
 
 
 @pytest.mark.parametrize("calm_rounds", [0, 144])
@@ -131,31 +192,20 @@ def test_a_fifth_dying_one_by_one_leaves_means_ok_and_narrow(calm_rounds):
     assert plot.answer(MEAN).region_bound < 0.01
 
 
-def test_a_branch_may_be_lost_for_as_long_as_others_have_been_without_being_suspected():
-    plot = Plot()
-    plot.rest(30)
-    for is_suspected in True, False:
-        branch = plot.nearest(60)
-        plot.rest(11, branch)
-        plot.play(plot.calm(), branch)
-        assert (plot.field.suspicion.sum() > 50) == is_suspected
-        plot.rest(30)
-
-
 def test_a_steady_loss_of_the_lowest_gauges_is_not_taken_for_wear():
     plot = Plot()
     lowest = plot.rng.permutation(np.argsort(plot.site.elevation_m[:SENSORS])[:150])[:40]
     for round_ in range(160):
         plot.rest(1, lowest[: round_ // 4])
     plot.play(plot.calm(), lowest)
-    assert (plot.field.suspicion[lowest[:-1]] == 1).all()
+    assert suspected(plot)[lowest[:-1]].all()
 
 
-def test_a_branch_that_is_lost_for_a_few_rounds_leaves_the_answers_ok():
+def test_a_branch_that_is_lost_for_two_rounds_leaves_the_answers_ok():
     plot = Plot([FLOODED])
     plot.rest(60)
     branch = plot.nearest(40)
-    for _ in range(5):
+    for _ in range(2):
         plot.play(plot.calm(), branch, 0.02)
         assert {plot.answer(query).status for query in (MEAN, MAP, FLOODED)} == {"ok"}
 
@@ -164,7 +214,7 @@ def test_a_relay_that_drowns_and_silences_its_branch_does_not_break_a_map():
     plot = Plot()
     plot.rest(60)
     branch = plot.nearest(40)
-    for _ in range(2):
+    for _ in range(3):
         readings = plot.calm()
         readings[branch[-1]] = 2.4
         plot.play(readings, branch)

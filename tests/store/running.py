@@ -52,6 +52,13 @@ def interrupt(owner, method, interruption):
     return outcome
 
 
+async def limit_age(store: Store, stream: str, age_s: float) -> None:
+    """Let a stream's records expire, as they do in a store that has yet to be upgraded."""
+    settings = (await store.link.manage(f"STREAM.INFO.{stream}", PATIENCE_S))["config"]
+    settings |= {"max_age": int(age_s * 1e9), "duplicate_window": 0}
+    await store.link.manage(f"STREAM.UPDATE.{stream}", PATIENCE_S, **settings)
+
+
 def make_config(folder: Path, members: int = 1, **changes) -> Config:
     store = local_store(iter(free_ports(3 * members)), members)
     settings = {"site": folder / "site", "clock": Clock(time.time()), "store": store}

@@ -18,7 +18,7 @@ async def backup(config, store, tmp_path):
     await store.install_plan(LARGE)
     await store.queries.save(QUERY, "key")
     await store.deliveries.add([Delivery(9, 9, 1, closes_round=True)])
-    await store.checkpoints.put("9", b"state")
+    await store.health.put("9", b"state")
     for round_ in range(3):
         await store.answers.publish(answer(round_))
     await back_up(config, tmp_path / "backup")
@@ -33,7 +33,7 @@ async def test_one_member_is_restored_into_three_with_the_same_cursors(store, ba
             assert await restored.plan() == LARGE
             assert not (await restored.queries.save(QUERY, "key")).created
             assert await restored.deliveries.since(9) == await store.deliveries.since(9)
-            assert await restored.checkpoints.get("9") == await store.checkpoints.get("9")
+            assert await restored.health.get("9") == await store.health.get("9")
             old, new = await store.answers.changes(0), await restored.answers.changes(0)
             assert new.answers == old.answers
             assert await restored.answers.publish(answer(2, value=9.0)) == answer(2)

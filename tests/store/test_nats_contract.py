@@ -26,7 +26,7 @@ from fieldsum.store.permissions import ELECTIONS
 from fieldsum.store.streams import STREAMS
 from fieldsum.units import DAY_S
 from tests.docs import ROOT
-from tests.store.running import PATIENCE_S, answer, make_config, until
+from tests.store.running import PATIENCE_S, answer, limit_age, make_config, until
 from tests.store.test_members import on_disk, publish, stored_rounds
 from tests.store.trio import Trio
 
@@ -40,8 +40,9 @@ async def test_records_and_settings_are_where_we_look_and_blocks_only_grow(confi
     assert block.read_bytes().startswith(before)
     assert abs(stream_files.oldest_unix_ns(block) / 1e9 - time.time()) < DAY_S
     assert stream_files.retention_ns(block) == 0
+    await limit_age(store, "deliveries", DAY_S)
     [expiring] = stream_files.blocks(folder, "deliveries")
-    assert stream_files.retention_ns(expiring) == config.store.raw_days * DAY_S * 1e9
+    assert stream_files.retention_ns(expiring) == DAY_S * 1e9
 
 
 def test_the_server_still_has_every_phrase_that_we_look_for_in_its_log(config):

@@ -15,8 +15,7 @@ from fieldsum.store.member.process import run_member
 from fieldsum.store.member.scrub import Scrubber
 from fieldsum.store.member.server import member_folder
 from fieldsum.store.member.standing import CURRENT, standings
-from fieldsum.units import DAY_S
-from tests.store.running import PATIENCE_S, answer, running_store, until
+from tests.store.running import PATIENCE_S, answer, limit_age, running_store, until
 
 
 @pytest.mark.parametrize(
@@ -50,8 +49,7 @@ async def test_raw_sums_are_watched_for_damage_but_may_expire(config, store):
     assert scrubber.check_all() == "deliveries/msgs/1.blk"
 
     block.write_bytes(sound)
-    brief = config.store.model_copy(update={"raw_days": 0.2 / DAY_S})
-    await store.create_streams(config.model_copy(update={"store": brief}))
+    await limit_age(store, "deliveries", 0.2)
     await until(lambda: not block.exists())
     assert scrubber.check_all() is None
 
@@ -62,8 +60,7 @@ async def test_keeping_sums_for_longer_does_not_make_damage_of_those_that_expire
     scrubber.learn()
     block = folder / "jetstream/fieldsum/streams/deliveries/msgs/1.blk"
     packed = block.read_bytes()[:8]
-    brief = config.store.model_copy(update={"raw_days": 0.2 / DAY_S})
-    await store.create_streams(config.model_copy(update={"store": brief}))
+    await limit_age(store, "deliveries", 0.2)
     await until(lambda: not block.exists())
     block.write_bytes(packed)  # As the server leaves a file of which only a part has expired.
     scrubber.learn()

@@ -23,9 +23,8 @@ async def test_a_store_whose_derived_streams_came_back_empty_carries_on(tmp_path
             await store.create_streams(trio.config)
             await store.alerts.put("flood", b"a rule")
             await store.answers.publish(answer(1))
-            await store.checkpoints.put("9", b"old")
-            await store.mail.post(9, 1, b"old")
-            [old] = await store.mail.since(9)
+            await store.health.put("9", b"old")
+            old = await store.fields.put("9.0", b"old")
             trio.stop(*range(members), how=signal.SIGTERM)  # So that Raft has a snapshot.
             for index in range(members):
                 for block in (
@@ -35,13 +34,12 @@ async def test_a_store_whose_derived_streams_came_back_empty_carries_on(tmp_path
                     block.with_name("index.db").unlink(missing_ok=True)
             trio.start(*set(range(members)) - set(dead))
 
-            await store.checkpoints.put("9", b"new")
+            await store.health.put("9", b"new")
             await store.fields.put("9.1", b"new")
-            await store.mail.post(9, 2, b"new")
             assert (await store.alerts.get("flood")).value == b"a rule"
             assert await store.answers.latest(answer(1).query) == answer(1)
-            async with aclosing(store.mail.follow(9, after=old.cursor)) as letters:
-                assert (await asyncio.wait_for(anext(letters), PATIENCE_S))[0].data == b"new"
+            async with aclosing(store.fields.follow("9.*", after=old)) as entries:
+                assert (await asyncio.wait_for(anext(entries), PATIENCE_S)).value == b"new"
         assert any("replacing it" in trio.log(index) for index in range(members))
         trio.start(*dead)
         async with asyncio.timeout(PATIENCE_S):

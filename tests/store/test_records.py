@@ -118,12 +118,12 @@ async def test_deliveries_keep_their_order_and_a_repeat_is_ignored(store):
 
 async def test_a_value_larger_than_a_message_is_replaced_whole(store):
     old, new = os.urandom(10 * PIECE_BYTES), os.urandom(2 * PIECE_BYTES + 1)
-    version = await store.checkpoints.put("9", old, version=0)
-    assert (await store.checkpoints.get("9")).value == old
-    await store.checkpoints.put("9", new, version)
+    version = await store.health.put("9", old, version=0)
+    assert (await store.health.get("9")).value == old
+    await store.health.put("9", new, version)
     with pytest.raises(ConflictError):
-        await store.checkpoints.put("9", old, version)
-    assert {key: e.value for key, e in (await store.checkpoints.items()).items()} == {"9": new}
+        await store.health.put("9", old, version)
+    assert {key: e.value for key, e in (await store.health.items()).items()} == {"9": new}
 
 
 async def test_a_lease_passes_on_only_once_it_lapses(store, rival, monkeypatch):

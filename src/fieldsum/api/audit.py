@@ -24,7 +24,11 @@ _ENTRY: ContextVar[AuditEntry] = ContextVar("entry")
 
 @asynccontextmanager
 async def recording(
-    store: Store, request: Request, action: str | None = None, detail: str | None = None
+    store: Store,
+    request: Request,
+    action: str | None = None,
+    detail: str | None = None,
+    target: str = "",
 ) -> AsyncIterator[None]:
     """Record the block as one action of the caller. If that cannot be stored, it does not run."""
     caller, id_ = CALLER.get(), secrets.token_hex(8)
@@ -34,7 +38,7 @@ async def recording(
         token=caller.token.id if caller.token else None,
         address=request.client.host if request.client else None,
         action=action or request.scope["route"].name,
-        target=_clip("/".join(map(str, request.path_params.values()))),
+        target=_clip(target or "/".join(map(str, request.path_params.values()))),
         detail=_clip(detail) if detail else None,
         outcome="unknown",
     )

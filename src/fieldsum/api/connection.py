@@ -85,6 +85,8 @@ class Connection(HttpToolsProtocol):
         self._note_waiting()
 
     def on_headers_complete(self) -> None:
+        if len(self.headers) > MAX_HEADERS:
+            self._refuse_head()  # Before its reply has begun.
         super().on_headers_complete()
         self._unanswered = (*(c for c in self._unanswered if not c.response_complete), self.cycle)
 
@@ -125,7 +127,7 @@ class Connection(HttpToolsProtocol):
 
     def _refuse_head(self) -> None:
         """Reply 431, unless that would land in the middle of another reply, and hang up."""
-        if self.cycle is None or self.cycle.response_complete:
+        if not self.transport.is_closing() and (self.cycle is None or self.cycle.response_complete):
             limit = f"at most {MAX_HEADERS} headers, of {MAX_HEAD_BYTES} bytes with its URL"
             reply = response_for(HeadersTooLargeError(f"a request may have {limit}"))
             head = [b"HTTP/1.1 431 Request Header Fields Too Large", b"connection: close"]

@@ -211,12 +211,7 @@ class Directory:
             contributors=len(answer.contributors),
             members=size,
             coverage=round(coverage, _PLACES),
-            note=joined(
-                [
-                    self.note(query),
-                    *(table.notes if table is not None else _stretched(query, answer)),
-                ]
-            ),
+            note=joined([self.note(query), *(table.notes if table is not None else ())]),
             gauges=None if answer.gauges is None else gauges,
             site_version=answer.site_version,
             correction=answer.correction,
@@ -228,19 +223,6 @@ class _Region(NamedTuple):
     site: Site
     members: Members
     plan: Plan | None
-
-
-def _stretched(query: Query, answer: Answer) -> list[str]:
-    """Warn that a rank's figure may be far from any reading: the middle of a one-sided range."""
-    if query.aggregate not in ("min", "max", "quantile"):
-        return []
-    figure, heard, bound = np.array([answer.region_value, answer.value, answer.bound], float)
-    if not abs(figure - heard) > 2 * bound:
-        return []
-    return [
-        "unheard sensors stretch this range to one side, and the figure may be just its middle; "
-        "add GROUP BY ALL for the likeliest figure"
-    ]
 
 
 def joined(notes: Iterable[str | None]) -> str | None:
@@ -260,7 +242,7 @@ def _region_of(sites: SiteHistory, query: Query, round_: int, places: Places) ->
 def _interval(prefix: str, query: Query, answer: Answer) -> dict[str, Any]:
     value, bound = getattr(answer, f"{prefix}value"), getattr(answer, f"{prefix}bound")
     numbers = {"value": value, "bound": bound, "lower": None, "upper": None}
-    if value is not None and bound is not None:
+    if answer.status != "refused":
         least = 0.0 if query.aggregate in COUNTING else -np.inf
         for name, ends in zip(("lower", "upper"), answer.interval(bool(prefix)), strict=True):
             ends = np.maximum(ends.round(_PLACES), least)

@@ -11,7 +11,6 @@ from starlette.exceptions import HTTPException
 from fieldsum.api.schemas import Problem
 from fieldsum.config import ConfigError
 from fieldsum.disk import DiskError
-from fieldsum.engine.live.history import TooMuchHistoryError
 from fieldsum.errors import FieldsumError
 from fieldsum.query.grammar import LanguageError
 from fieldsum.query.model import QueryError
@@ -78,7 +77,7 @@ def response_for(error: Exception) -> Response:
             return _problem(RequestError.status, str(error), pointer=error.pointer(), **place)
         case StoreUnavailableError() | ConfigError() | DiskError():
             return _problem(BusyError.status, str(error), BusyError.headers)
-        case QueryError() | TooMuchHistoryError() | SiteError():
+        case QueryError() | SiteError():
             return _problem(RequestError.status, str(error))
         case RecordTooLargeError():
             return _problem(TooLargeError.status, f"this is too large to store: {error}")

@@ -7,8 +7,11 @@ from typing import NamedTuple
 
 from fieldsum.api.directory import Directory
 from fieldsum.api.feed import Feed
+from fieldsum.engine.history.reader import History
+from fieldsum.engine.live.archive import read_progress
 from fieldsum.query.alerts import overdue_round
 from fieldsum.query.model import Answer
+from fieldsum.store import Store
 
 _RECENT_S = 1.0
 
@@ -21,9 +24,9 @@ class Report(NamedTuple):
 
 
 class Progress:
-    def __init__(self, directory: Directory, feed: Feed) -> None:
-        self._directory, self._feed = directory, feed
-        self._overdue: dict[str, int] = {}
+    def __init__(self, directory: Directory, feed: Feed, store: Store, history: History) -> None:
+        self._directory, self._feed, self._store, self._history = directory, feed, store, history
+        self._trouble = ""
         self._read_s = -math.inf
         self._reading = asyncio.Lock()
 
@@ -40,12 +43,23 @@ class Progress:
         }
         return Report(latest, {name: first for name, first in late.items() if first is not None})
 
-    async def recently_overdue(self) -> dict[str, int]:
-        """`read().overdue`, at most a second old. Anyone may ask, so asking must cost little."""
+    async def recent_trouble(self) -> str:
+        """Say what is wrong, as of a second ago at most. Anyone may ask, so it must cost little."""
         self._feed.check()
         if self._reading.locked() and self._read_s > -math.inf:
-            return self._overdue
+            return self._trouble
         async with self._reading:
             if time.monotonic() - self._read_s > _RECENT_S:
-                self._overdue, self._read_s = (await self.read()).overdue, time.monotonic()
-        return self._overdue
+                self._trouble, self._read_s = await self._find_trouble(), time.monotonic()
+        return self._trouble
+
+    async def _find_trouble(self) -> str:
+        if overdue := (await self.read()).overdue:
+            return (
+                f"answers have stopped: {len(overdue)} of the queries are overdue, "
+                f"the first since round {min(overdue.values())}"
+            )
+        areas = (await read_progress(self._store, self._history.areas())).values()
+        if holes := [each.hole for each in areas if each.hole is not None]:
+            return f"the history has a hole from round {min(holes)}, which is being filled"
+        return ""

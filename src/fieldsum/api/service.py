@@ -17,7 +17,6 @@ from fieldsum.api.progress import Progress
 from fieldsum.config import Config
 from fieldsum.engine.history.reader import History
 from fieldsum.planner.codec import decode_plan
-from fieldsum.planner.install import current_plan
 from fieldsum.planner.plan import Plan
 from fieldsum.site import Site
 from fieldsum.site.history import SiteHistory
@@ -44,7 +43,7 @@ class Service:
     def __init__(
         self, config: Config, index: int, plan: Plan, store: Store, cursor: int, layers: Layers
     ) -> None:
-        self.store, self._plan, self._plan_version = store, plan, 1
+        self.store = store
         self.clock = config.clock.told_by(store.unix_s)
         self.demo, self.limits = config.demo, config.limits
         self.users, self.rates = UserBook(store), Rates(self.limits)
@@ -52,10 +51,10 @@ class Service:
         self.provider = _provider(config)
         self.directory = Directory(store, self.clock, places_of(layers))
         self.layers, self.tiles = layers, config.tiles
-        self.history = History(store, config.data / f"history/api-{index}", lambda: self.plan.areas)
+        self.history = History(store, config.data / f"history/api-{index}", plan)
         self.feed = Feed(store, self.directory, cursor)
-        self.progress = Progress(self.directory, self.feed)
-        self.intake = Intake(store, self.clock, lambda: self.plan, config.store.raw_days)
+        self.progress = Progress(self.directory, self.feed, store, self.history)
+        self.intake = Intake(store, self.clock, lambda: self.plan)
         self.senders = Senders(config, self.site.name)
         self.tests = Capacity(_TESTS_AT_ONCE, "tests of alerts in progress")
         self.sign_ins = Capacity(_SIGN_INS_AT_ONCE, "sign-ins in progress")
@@ -80,7 +79,7 @@ class Service:
     async def open(cls, config: Config, index: int = 0) -> AsyncIterator[Self]:
         async with Store.open(config) as store:
             plan = decode_plan(await store.plan())
-            await store.site.read()
+            config.check_clock((await store.site.read()).installed.start)
             layers = await store.site.layers()
             service = cls(config, index, plan, store, await store.answers.barrier(), layers)
             # After the barrier, so that a query which is not known has no answer before it.
@@ -102,12 +101,7 @@ class Service:
     @property
     def plan(self) -> Plan:
         """It covers every node of `sites`."""
-        if self._plan_version != self.sites.version:
-            self._plan, self._plan_version = (
-                current_plan(self._plan, self.sites),
-                self.sites.version,
-            )
-        return self._plan
+        return self.history.plan()
 
     async def follow_site(self) -> None:
         async with aclosing(self.store.site.watch()) as updates:

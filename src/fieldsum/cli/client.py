@@ -4,9 +4,8 @@ import contextlib
 import itertools
 import json
 from collections.abc import Callable, Sequence
-from datetime import datetime
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, Any
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
@@ -114,10 +113,11 @@ def gauge(
     from fieldsum.cli import answers
 
     with connect(url, token) as client:
-        during = _local(client, start, end)
         if output:
-            return _write(output, lambda kind: client.export_readings(name, kind, channel, *during))
-        found, sensor = client.readings(name, channel, *during), client.sensor(name)
+            return _write(
+                output, lambda kind: client.export_readings(name, kind, channel, start, end)
+            )
+        found, sensor = client.readings(name, channel, start, end), client.sensor(name)
     return show(found, answers.hydrograph(sensor, found), as_json)
 
 
@@ -172,7 +172,7 @@ def history(
     from fieldsum.cli import answers
 
     with connect(url, token) as client:
-        rows = list(client.answers(name, *_local(client, start, end), all_revisions))
+        rows = list(client.answers(name, start, end, all_revisions))
         zone = client.timezone()
     show(rows, answers.view(rows, zone) if rows else "No answers in that time.", as_json)
 
@@ -188,7 +188,7 @@ def export(
     """Write one query's answers to a file for another tool."""
     _suffix_of(file)
     with connect(url, token) as client:
-        _write(file, lambda suffix: client.export(name, suffix, *_local(client, start, end)))
+        _write(file, lambda suffix: client.export(name, suffix, start, end))
 
 
 def watch(
@@ -232,18 +232,6 @@ def connect(url: str | None, token: str | None) -> "Client":
     from fieldsum.client import Client
 
     return Client(url, token, _PATIENCE_S)
-
-
-def _local(client: "Client", start: str | None, end: str | None) -> tuple[Any, Any]:
-    """The two times, in the site's zone unless they name another. The server checks the rest."""
-
-    def placed(text: str | None) -> datetime | str | None:
-        with contextlib.suppress(ValueError):
-            time = datetime.fromisoformat(text or "")
-            return time if time.tzinfo else time.replace(tzinfo=client.timezone())
-        return text
-
-    return placed(start), placed(end)
 
 
 def _suffix_of(file: Path) -> str:

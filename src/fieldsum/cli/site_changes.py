@@ -18,10 +18,10 @@ Nodes = Annotated[list[str], typer.Argument(help="Nodes' names.")]
 Channel = Annotated[str, typer.Argument(help="Which of its probes, such as level.")]
 Start = Annotated[
     str | None,
-    typer.Option("--from", help="A UTC time, which may be past. By default, the next round."),
+    typer.Option("--from", help="A local time, which may be past. By default, the next round."),
 ]
 End = Annotated[
-    str | None, typer.Option("--until", help="A UTC time. By default, until it is replaced.")
+    str | None, typer.Option("--until", help="A local time. By default, until it is replaced.")
 ]
 Reason = Annotated[str, typer.Option(help="Why. It is kept, and revised answers quote it.")]
 Yes = Annotated[bool, typer.Option("--yes", "-y", help="Do not ask.")]
@@ -102,7 +102,7 @@ def revoke(
     url: Url = None,
     token: Token = None,
 ) -> None:
-    """Believe nothing from a stolen sensor. This cannot be undone."""
+    """Believe nothing from a stolen sensor or base. This cannot be undone."""
     _propose(url, token, reason, yes, changes=[{"kind": "revoke", "name": name, "start": start}])
 
 

@@ -45,6 +45,11 @@ async def run_all(path: Path, speed: float | None, say: Callable[[str], None]) -
         supervisor.start(role for role in roles(config) if role.kind == "store")
         say("Starting the store")
         say(await install_site(config, queries))
+        async with Store.open(config) as store:
+            start = (await store.site.read()).installed.start
+        if error := config.clock_error(start):
+            say(f"{error}. The config has been put right")
+            config = _amend(path, clock=Clock(start.timestamp()))
         if config.simulation:
             config = _amend(path, bases=await _bases_in_service(config))
             config.make_secrets()

@@ -40,12 +40,17 @@ class Record:
         if round_ >= self._rounds:
             return
         for name, field in snapshot.fields.items():
-            ids = sensors[: len(field.mean)]
+            ids = sensors[: len(field.value)]
             readings = self._readings[:, self._site.channel_number(name), round_]
-            readings[:, ids[field.heard]] = field.mean[field.heard], field.bound[field.heard]
+            readings[:, ids] = np.where(field.heard, [field.value, field.bound], np.nan)
             if (round_, snapshot.area) not in self._noted:
-                mean = self.fields[name][round_, ids] = field.mean.astype(np.float32)
-                self.fields[f"{name}_bound"][round_, ids] = field.bound + 2 * np.spacing(abs(mean))
+                # The record has no place for a gap, so there it gives the middle of the ends.
+                value = np.where(
+                    np.isnan(field.value), (field.lower + field.upper) / 2, field.value
+                )
+                value = self.fields[name][round_, ids] = value.astype(np.float32)
+                bound = np.maximum(value - field.lower, field.upper - value)
+                self.fields[f"{name}_bound"][round_, ids] = bound + 2 * np.spacing(abs(value))
         self._noted.add((round_, snapshot.area))
 
     def sums(self) -> dict[str, NDArray[Any]]:

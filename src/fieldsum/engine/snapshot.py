@@ -1,25 +1,19 @@
-"""One area's rebuilt field and the health of its network, for one round."""
+"""One area's records and the health of its network, for one round."""
 
+import json
 import zlib
-from dataclasses import dataclass
-from typing import NamedTuple, Self
+from dataclasses import dataclass, fields
+from typing import Any, NamedTuple, Self
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fieldsum.engine.packing import pack, unpack
-from fieldsum.errors import FieldsumError
 from fieldsum.recovery.arrays import pack_arrays, unpack_arrays
 from fieldsum.recovery.field import Field
 
-__all__ = ["Field", "HealthTable", "Snapshot", "SnapshotError"]
+__all__ = ["Field", "HealthTable", "Snapshot"]
 
-VERSION = 2
 _QUICKEST = 1
-
-
-class SnapshotError(FieldsumError):
-    """A stored snapshot is in a format that this program does not read."""
 
 
 class HealthTable(NamedTuple):
@@ -41,10 +35,7 @@ class HealthTable(NamedTuple):
 
 @dataclass(frozen=True, slots=True)
 class Snapshot:
-    """Every array follows the order of `Plan.areas[area]`. Values are as the probes read them.
-
-    Any query about the round can be answered from its snapshots alone.
-    """
+    """Every array follows the order of `Plan.areas[area]`. Values are as the probes read them."""
 
     area: int
     round: int
@@ -54,35 +45,43 @@ class Snapshot:
     heard_by: NDArray[np.int32]
     """The base that last heard each sensor."""
     health: HealthTable
-    closed_round: dict[int, int]
-    """By base: the last round that it has closed for this area."""
-
-    @property
-    def base_heard_round(self) -> int:
-        """The last round that the area's own base has closed, or -1."""
-        return self.closed_round.get(self.area, -1)
+    base_heard_round: int
+    """The last round that the area's own base has closed, or -1."""
+    basis: str = ""
+    """A digest of the readings that it was made from."""
+    revocation: int = 0
+    """The `SiteHistory.revocation` that it took account of."""
 
     def encode(self) -> bytes:
-        head = {"version": VERSION, "area": self.area, "round": self.round}
-        lists = {"channels": list(self.fields), "closed": list(self.closed_round.items())}
-        heard = {"last_heard_round": self.last_heard_round, "heard_by": self.heard_by}
-        tables = [heard, self.health._asdict(), *map(vars, self.fields.values())]
-        return zlib.compress(pack(head | lists, map(pack_arrays, tables)), _QUICKEST)
+        """A line of JSON, then the arrays."""
+        head = {name: getattr(self, name) for name in _HEAD} | {"channels": list(self.fields)}
+        arrays = {"last_heard_round": self.last_heard_round, "heard_by": self.heard_by}
+        for number, field in enumerate(self.fields.values()):
+            arrays |= {f"{number}.{name}": array for name, array in vars(field).items()}
+        body = zlib.compress(pack_arrays(arrays | self.health._asdict()), _QUICKEST)
+        return json.dumps(head).encode() + b"\n" + body
+
+    @staticmethod
+    def head(data: bytes) -> dict[str, Any]:
+        """Read the fields that are not arrays, which is quick. A damaged one rests on nothing."""
+        try:
+            return dict(json.loads(data[: data.index(b"\n")]))
+        except ValueError:
+            return {"round": 0, "basis": None, "revocation": -1}
 
     @classmethod
     def decode(cls, data: bytes) -> Self:
-        head, parts = unpack(zlib.decompress(data))
-        if (version := head.get("version", 1)) != VERSION:
-            raise SnapshotError(
-                f"a snapshot has format {version}, and this program reads {VERSION}"
-            )
-        heard, health, *fields = map(unpack_arrays, parts)
+        head, arrays = cls.head(data), unpack_arrays(zlib.decompress(data.partition(b"\n")[2]))
         return cls(
-            area=head["area"],
-            round=head["round"],
-            fields={name: Field(**f) for name, f in zip(head["channels"], fields, strict=True)},
-            last_heard_round=heard["last_heard_round"],
-            heard_by=heard["heard_by"],
-            health=HealthTable(**health),
-            closed_round=dict(head["closed"]),
+            fields={
+                name: Field(*(arrays[f"{number}.{part.name}"] for part in fields(Field)))
+                for number, name in enumerate(head.pop("channels"))
+            },
+            last_heard_round=arrays["last_heard_round"],
+            heard_by=arrays["heard_by"],
+            health=HealthTable._make(arrays[name] for name in HealthTable._fields),
+            **head,
         )
+
+
+_HEAD = "area", "round", "base_heard_round", "basis", "revocation"

@@ -79,9 +79,8 @@ def is_usable(rule: Rule, standing: Standing, answer: Answer) -> bool:
 
 def overdue_round(query: Query, answered_round: int, now_round: int) -> int | None:
     """The first round after `answered_round` whose answer is late, or None if none is."""
-    first = max(answered_round + 1, query.from_round)
-    first += -first % query.every
-    return first if query.is_active(first) and now_round >= first + LATEST_ROUNDS else None
+    first = query.next_due(answered_round + 1)
+    return first if first is not None and now_round >= first + LATEST_ROUNDS else None
 
 
 def judge_silence(rule: Rule, standing: Standing, query: Query, now_round: int) -> Standing:

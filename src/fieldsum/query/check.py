@@ -14,6 +14,14 @@ def check_query(site: Site, query: Query) -> None:
     channels = [channel.name for channel in site.channels]
     if query.channel not in channels:
         raise QueryError(f"no channel {query.channel!r}: {suggest(query.channel, channels)}")
+    channel = site.channel(query.channel)
+    if (
+        query.threshold is not None
+        and not channel.min - channel.step <= query.threshold <= channel.max
+    ):
+        raise QueryError(
+            f"no probe can read this threshold: they read {channel.min:g} to {channel.max:g}"
+        )
     if query.basin is not None and query.basin not in basin_names(site):
         raise QueryError(f"no basin {query.basin!r}: {suggest(query.basin, basin_names(site))}")
     if not len(members(site, query)):

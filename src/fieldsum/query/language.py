@@ -1,12 +1,13 @@
 """A statement of the query language, turned into a query. docs/language.md is the reference.
 
-One aggregate of one channel over a plain region is answered by the engine, from its partials. Any
-other statement is a `table`, answered from each sensor's interval.
+One aggregate of one channel over a plain region becomes a `Query` with those fields, whose answer
+is plain numbers. Any other statement is a `table`. The same evaluator works out both.
 """
 
 import hashlib
 import math
 import re
+from collections.abc import Callable
 from dataclasses import dataclass, replace
 from typing import Any
 
@@ -17,7 +18,7 @@ from fieldsum.query.model import COUNTING, Aggregate, Query, QueryError
 from fieldsum.query.period import split_period
 from fieldsum.query.statements import FOR_A_WHILE, parse_select
 from fieldsum.query.tables.functions import standard_name
-from fieldsum.query.tables.outputs import asked_allowance, default_error
+from fieldsum.query.tables.outputs import COUNT_ALLOWANCE, asked_allowance, default_error
 from fieldsum.query.tables.plan import Plan
 from fieldsum.query.tables.planner import plan_table
 from fieldsum.query.tables.sources import is_about_silence
@@ -35,7 +36,6 @@ MAX_STANDING_S = 31 * DAY_S
 
 _OF_A_CHANNEL: dict[str, Aggregate] = {"AVG": "mean", "SUM": "sum", "MIN": "min", "MAX": "max"}
 _DEFAULT_CELL_M = 2000.0
-_COUNT_ERROR = 0.015
 # An average can stand in for sensors that were not heard. A count or an extreme cannot.
 _NEEDS_NEARLY_ALL = (*COUNTING, "min", "max")
 _NEARLY_ALL = 0.9
@@ -64,14 +64,15 @@ def parse(
     *,
     once: bool = False,
     places: Places | None = None,
+    site_at: Callable[[int], Site] | None = None,
 ) -> Statement:
     """A standing query starts at `now_round`; earlier rounds are the past.
 
     Raises `LanguageError` for anything wrong in `sql`. With no `name` and no AS, the name is made
     from the query, and is the same whenever the same thing is asked. `once` says that it will be
-    answered now and not saved.
+    answered now and not saved. With `site_at`, names mean what they did in the round asked about.
     """
-    return _Reader(Words(sql, site, now_round, places or {}), once).statement(name)
+    return _Reader(Words(sql, site, now_round, places or {}), once, site_at).statement(name)
 
 
 def plan_for(query: Query, site: Site, round_: int, places: Places) -> Plan:
@@ -93,14 +94,17 @@ def sampling_note(query: Query, site: Site) -> str | None:
 
 
 class _Reader:
-    def __init__(self, words: Words, once: bool) -> None:
-        self._words, self._site, self._select = words, words.site, parse_select(words.text)
+    def __init__(self, words: Words, once: bool, site_at: Callable[[int], Site] | None) -> None:
+        self._words, self._select = words, parse_select(words.text)
         nodes = (node for each in self._select.conditions for node in each.walk())
         is_picked = any(words.channel(node) or is_about_silence(node) for node in nodes)
         if once and not is_picked and (lifetime := self._select.clauses.pop("FOR", None)):
             self._select.conditions.append(lifetime.call("LAST", *lifetime.args))
         self._period, self._conditions = split_period(words, self._select, once)
         self._once = once or self._period.is_fixed
+        if site_at and self._period.is_fixed:
+            words.site = site_at(self._period.last)
+        self._site = words.site
         self._first = self._select.items[0]
 
     def statement(self, name: str | None) -> Statement:
@@ -124,7 +128,7 @@ class _Reader:
         return Statement(query, self._select.explain, past, is_named, plan, notes)
 
     def _plain(self) -> Query | None:
-        """The query as far as its SELECT and WHERE say, if the engine can answer it."""
+        """The query as far as its SELECT and WHERE say, if it is one plain aggregate."""
         select, period = self._select, self._period
         is_shaped = select.group or select.order or select.clauses.keys() & {"HAVING", "LIMIT"}
         is_each_round = not period.is_span or bool(period.node and period.node.is_call("AT"))
@@ -181,7 +185,7 @@ class _Reader:
             unit = "sensors" if query.aggregate in COUNTING else channel.unit
             return replace(query, max_error=asked_allowance(self._words, error, unit).among(size))
         if query.aggregate in COUNTING:
-            return replace(query, max_error=max(1, math.ceil(_COUNT_ERROR * size)))
+            return replace(query, max_error=COUNT_ALLOWANCE.among(size))
         each = default_error(channel, query.aggregate in ("mean", "sum"))
         return replace(query, max_error=round(each * size, 9) if query.aggregate == "sum" else each)
 

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from fieldsum.query.model import Query, Ring
 from fieldsum.site import Channel, Site
-from fieldsum.site.history import Period, SiteHistory
+from fieldsum.site.history import SiteHistory
 
 MIN_CELL_MEMBERS = 10
 """A square with fewer members is left out of a map."""
@@ -60,17 +60,6 @@ def members_at(sites: SiteHistory, query: Query, round_: int) -> Members:
     squares = np.column_stack([site.x_m[ids], site.y_m[ids]]) // (query.cell_m or 1)
     cell = np.array([row_of.get((x, y), -1) for x, y in squares.tolist()], np.int64)
     return Members(ids[cell >= 0], cell[cell >= 0], cells, int((cell < 0).sum()))
-
-
-def corrections_to(sites: SiteHistory, query: Query, round_: int) -> list[Period]:
-    """The corrections to probes in the query's region in this round, oldest first."""
-    if query.aggregate == "table":  # Only its plan knows its sensors and channels.
-        return list(sites.periods_in(round_))
-    if not (periods := [p for p in sites.periods_in(round_) if p.bears_on(query.channel)]):
-        return []
-    region = members(sites.layout(round_), replace(query, aggregate="mean")).ids
-    inside = np.isin([period.sensor for period in periods], region)
-    return [period for period, is_inside in zip(periods, inside, strict=True) if is_inside]
 
 
 def _find_members(site: Site, query: Query) -> Members:

@@ -38,7 +38,8 @@ _PARAMETER_OF = {
     "quantile": "quantile",
     "table": "sql",
 }
-_NUMBERS = ("value", "bound", "region_value", "region_bound")
+_ENDS = ("lower", "upper", "region_lower", "region_upper")
+_NUMBERS = ("value", "bound", "region_value", "region_bound", *_ENDS)
 _NAME = re.compile(r"[^\x00-\x1f\x7f]{1,200}")
 _ROUND = re.compile(rb'","round":(\d+),"revision"')
 
@@ -122,6 +123,12 @@ class Query:
     def is_due(self, round_: int) -> bool:
         return self.is_active(round_) and round_ % self.every == 0
 
+    def next_due(self, round_: int) -> int | None:
+        """Find the first round, from this one on, in which it is due. None if it ends before."""
+        first = max(round_, self.from_round)
+        first += -first % self.every
+        return first if self.is_active(first) else None
+
     def to_json(self) -> dict[str, Any]:
         values = {field.name: getattr(self, field.name) for field in fields(self)}
         if self.version == 1:
@@ -182,8 +189,9 @@ def load_queries(path: Path) -> list[Query]:
 class Answer:
     """One revision of one query's answer for one round.
 
-    `value ± bound` is about the contributors, `region_value ± region_bound` about every member.
-    The four may be given as arrays or lists with NaN; they are kept as floats, tuples and None.
+    `value` is the best estimate over the contributors, and `region_value` over every member. Each
+    has two ends, and its bound is the distance to the farther.
+    These may be given as arrays or lists with NaN; they are kept as floats, tuples and None.
     """
 
     query: str
@@ -197,9 +205,16 @@ class Answer:
     bound: Number = None
     region_value: Number = None
     region_bound: Number = None
+    lower: Number = None
+    upper: Number = None
+    region_lower: Number = None
+    region_upper: Number = None
+    """A table has its ends in its rows. Those of an older release's answers are even."""
     reason: str | None = None
     members: int | None = None
     """How many sensors the region has, heard or not."""
+    disputed: int = 0
+    """How many of its readings two sources contradict each other about."""
     gauges: tuple[tuple[int, float], ...] | None = None
     """For `which_above`: each sensor that may be over the threshold, and the chance that it is."""
     table: Table | None = None
@@ -219,10 +234,13 @@ class Answer:
             object.__setattr__(self, "table", Table.from_json(table))
 
     def interval(self, of_region: bool = True) -> tuple[Floats, Floats]:
-        """The lower and upper end in each cell, or NaN. A table's need not be symmetric."""
+        """The lower and upper end in each cell, or NaN."""
         if self.table is not None:
             ends = self.table.headline_ends()[3 * of_region :]
             return np.array(ends[1], float), np.array(ends[2], float)
+        lower, upper = (getattr(self, name) for name in _ENDS[2 * of_region :][:2])
+        if lower is not None:
+            return np.array(lower, float, ndmin=1), np.array(upper, float, ndmin=1)
         numbers = (self.region_value, self.region_bound) if of_region else (self.value, self.bound)
         value, bound = (np.array(each, float, ndmin=1) for each in numbers)
         return value - bound, value + bound
@@ -242,6 +260,8 @@ class Answer:
             "region_bound": _listed(self.region_bound),
         }
         optional = {"reason": self.reason, "members": self.members, "gauges": _listed(self.gauges)}
+        optional |= {name: _listed(getattr(self, name)) for name in _ENDS}
+        optional["disputed"] = self.disputed or None
         if self.table is not None:
             optional["table"] = self.table.to_json()
         if self.site_version > 1:
@@ -266,7 +286,7 @@ class Answer:
         line, _, packed = data.partition(b"\n")
         head = orjson.loads(line)
         # A tuple is not checked again, which is most of the cost of reading a map.
-        head |= {name: tuple(head[name]) for name in _NUMBERS if isinstance(head[name], list)}
+        head |= {name: tuple(head[name]) for name in _NUMBERS if isinstance(head.get(name), list)}
         return cls(**head | {"contributors": Contributors(head["contributors"], packed)})
 
     @staticmethod

@@ -1,4 +1,4 @@
-"""A WHERE clause that the engine can answer: one region, and at most one threshold."""
+"""The WHERE clause of a plain aggregate: one region, and at most one threshold."""
 
 import math
 from dataclasses import dataclass, field

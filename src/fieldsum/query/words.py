@@ -16,6 +16,8 @@ from fieldsum.units import YEAR_S
 Places = Mapping[str, Geometry]
 """The named features of the site's map layers, in its metres."""
 
+MOST_WORK = 10_000
+"""In expressions compiled, which is a few tenths of a second."""
 _LARGEST = 1e12
 _CENTURY_S = 100 * YEAR_S
 _DECORATED = re.compile(r"(?:water_?|soil_?|river_|current_|latest_)*(.+?)(?:_m|_pct|_percent)?")
@@ -27,6 +29,13 @@ class Words:
 
     def __init__(self, text: str, site: Site, now_round: int, places: Places) -> None:
         self.text, self.site, self.now_round, self.places = text, site, now_round, places
+        self._work = 0
+
+    def spend(self, part: Node, work: int = 1) -> None:
+        """Count the work of compiling, and stop a statement before it can keep others waiting."""
+        self._work += work
+        if self._work > MOST_WORK:
+            self.fail(part, "this statement is too large", "split it into several")
 
     def fail(self, part: Node | Token, problem: str, hint: str) -> NoReturn:
         fail(self.text, part, problem, hint)

@@ -35,6 +35,8 @@ OUTLIER_EDGES = 3
 """An error is an outlier if it is so many times the size that 95% stay within."""
 LEAST_CORRELATION = 0.01
 """Between errors. Those who go unheard are never quite a random sample."""
+SAME_RIM = 4
+"""Unheard sensors with so many others among their heard neighbours have the same neighbours."""
 
 
 class Prediction(NamedTuple):
@@ -84,7 +86,9 @@ def predict(
     tree, xy = KDTree(places[heard, :2]), places[:, :2]
     ranks = np.arange(1, min(NEIGHBOURS, len(heard) - 1) + 1)
     distance, near = tree.query(xy[targets], ranks)
-    hole, stretch = _hole_sizes(xy[targets], distance[:, len(ranks) // 2], len(heard) - len(ranks))
+    reach = distance[:, len(ranks) // 2]
+    others = KDTree(xy[targets]).query_ball_point(xy[targets], reach, return_length=True) - 1
+    hole, stretch = _hole_sizes(others, len(heard) - len(ranks))
     hidden = heard[_choose_hidden(near, len(heard))]
     partner = KDTree(xy[hidden]).query(xy[hidden], [2])[1].ravel()
 
@@ -110,21 +114,21 @@ def predict(
             neighbours = np.vstack([near_hidden(size)[usable], heard[near[some]]])
             features = _features(sensors, neighbours, *rounds, places[:, 2], cell_steps)
             mean, sigma, scores = _calibrate(features, now[hidden[usable]], cell_steps)
-            correlation = _correlation(scores, usable, partner)
+            # With no anchor, the sensors of one gap are all guessed from the level of its rim.
+            alike = np.minimum(others[some] / SAME_RIM, 1) ** 2 * (anchor is None)
+            correlation = np.maximum(_correlation(scores, usable, partner), alike)
             out.mean[targets[some]] = mean
-            # A reading that stays in its cell hides the error of its anchor from the scores.
-            own = (1 - correlation) * sigma**2 + (cell_steps**2 - 1) / 12
-            out.sigma[targets[some]] = np.sqrt(own)
+            out.sigma[targets[some]] = np.sqrt(1 - correlation) * sigma
             out.shared[targets[some]] = np.sqrt(correlation + stretch[some] - 1) * sigma
     return out
 
 
-def _hole_sizes(xy: Floats, reach: Floats, spare: int) -> tuple[Ints, Floats]:
+def _hole_sizes(others: Ints, spare: int) -> tuple[Ints, Floats]:
     """Choose for each target the hole that mimics the silence round it, or -1 if none can.
 
-    Also returns how many times larger than that hole the silence is, if it is larger.
+    `others` counts the targets among its heard neighbours. Also returns how many times larger than
+    that hole the silence is, if it is larger.
     """
-    others = KDTree(xy).query_ball_point(xy, reach, return_length=True) - 1
     sizes = np.unique(np.minimum(HOLES, spare // 2))
     hole = sizes[np.searchsorted(sizes[:-1], others - NEIGHBOURS // 2)]
     stretch = np.maximum(others / (hole + NEIGHBOURS // 2), 1)

@@ -1,22 +1,27 @@
-"""Rebuilds one channel's field for one round, from its intervals and those of earlier rounds."""
+"""Makes one channel's records for one round, from its intervals and those of earlier rounds."""
 
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from functools import cache
-from typing import NamedTuple
+from typing import NamedTuple, Self
 
 import numpy as np
 
 from fieldsum.recovery.arrays import Flags, Floats, Ints
-from fieldsum.recovery.field import Field
+from fieldsum.recovery.field import Field, State
 from fieldsum.recovery.prediction import is_anchor, predict
 from fieldsum.recovery.probes import JUMP_ROUNDS, chance_of_reading, fit_jumps, states
-from fieldsum.recovery.silence import Silent
 
 UNHEARD, FAILED = 0, -1
 """In place of an interval's width."""
-SENSOR_DEVIATIONS = 2.0
-"""For one unheard sensor's bound at 95%."""
+LONGEST_MEMORY_ROUNDS = 4_096
+"""A sensor that has been silent for longer is predicted as if it had never been heard."""
+END_DEVIATIONS, END_JUMP_RISK = 4.0, 3e-4
+"""An unheard reading's ends are wide enough that a maximum over many of them still holds."""
+PERSISTENCE_ROUNDS = 6
+"""Where nothing can be predicted, a reading stands as the estimate for so long."""
+FAST_SURGES, FAST_CELLS, PACE_ROUNDS = 0.08, 2, 3
+"""A reading moves fast if it goes so far in a round, of both, since one that is no older."""
 
 
 class Intervals(NamedTuple):
@@ -25,6 +30,47 @@ class Intervals(NamedTuple):
     low: Ints
     width: Ints
     """How many readings the interval allows, or `UNHEARD` or `FAILED`."""
+    is_disputed: Flags
+
+    def middles(self) -> Floats:
+        is_sound = (self.width > 0) & ~self.is_disputed
+        return np.where(is_sound, self.low + (self.width - 1) / 2, np.nan)
+
+
+class Trace(NamedTuple):
+    """All that later rounds need to know of one: its intervals, and each probe's last sign."""
+
+    intervals: Intervals
+    last_round: Ints
+    """In which it was last heard, up to this one, or -1."""
+    last_reading: Floats
+    was_moving: Flags
+
+    @classmethod
+    def after(
+        cls,
+        earlier: Sequence[tuple[int, Self]],
+        round_: int,
+        now: Intervals,
+        surge: float,
+        cell: int,
+    ) -> Self:
+        """Extend the traces of the last few rounds, the latest first, by this one's intervals."""
+        middles, pace = now.middles(), np.full(len(now.low), np.nan)
+        for then, trace in earlier[:PACE_ROUNDS]:
+            change = np.abs(middles - trace.intervals.middles()) / (round_ - then)
+            pace = np.where(np.isnan(pace), change, pace)
+        is_heard, is_fast = (
+            now.width != UNHEARD,
+            pace >= max(FAST_SURGES * surge, FAST_CELLS * cell),
+        )
+        _, last_round, last, was_moving = earlier[0][1] if earlier else (None, -1, np.nan, False)
+        last = np.where(np.isnan(middles), last, middles).astype(np.float32)
+        last_round = np.where(is_heard, round_, last_round).astype(np.int32)
+        return cls(now, last_round, last, np.where(is_heard, is_fast, was_moving))
+
+    def ages(self, round_: int) -> Ints:
+        return np.where(self.last_round < 0, -1, round_ - self.last_round)
 
 
 @dataclass(frozen=True, eq=False)
@@ -44,90 +90,84 @@ class Probes:
     placed_round: Ints
     """What a sensor read before this round, somewhere else, says nothing of where it is now."""
 
-    def is_narrow(self, width: Ints) -> Flags:
-        return np.asarray((width > 0) & (width - 1 <= self.widest))
+    def is_narrow(self, intervals: Intervals) -> Flags:
+        _, width, is_disputed = intervals
+        return np.asarray((width > 0) & (width - 1 <= self.widest) & ~is_disputed)
+
+
+def rounds_needed(round_: int) -> list[int]:
+    """List the earlier rounds that this one's records rest on, the latest first.
+
+    No later round needs one from before this that is not among them.
+    """
+    earlier = range(round_ - 1, max(round_ - LONGEST_MEMORY_ROUNDS, 0) - 1, -1)
+    return [each for each in earlier if round_ - each <= JUMP_ROUNDS or is_anchor(each, round_)]
 
 
 def rebuild(
-    probes: Probes,
-    round_: int,
-    earlier: Sequence[int],
-    intervals: Callable[[int], Intervals],
-    silence: Silent,
-    surge: Floats,
+    probes: Probes, round_: int, traces: Mapping[int, Trace], is_suspect: Flags, surge: Floats
 ) -> Field:
-    """Give every probe a value and an error, in steps.
+    """Give every probe its record, in steps.
 
-    `earlier` lists the rounds that have intervals, the latest first. `surge` is the furthest that
+    `traces` has this round's, and those of `rounds_needed` that exist. `surge` is the furthest that
     each reading can have moved since it was last heard.
     """
 
     @cache
     def middles(each: int) -> Floats:
-        low, width = intervals(each)
-        is_usable = probes.trusted & (probes.placed_round <= each) & probes.is_narrow(width)
-        return np.where(is_usable, low + (width - 1) / 2, np.nan)
+        if each not in traces:
+            return np.full(len(surge), np.nan)
+        then = traces[each].intervals
+        is_usable = probes.trusted & (probes.placed_round <= each) & probes.is_narrow(then)
+        return np.where(is_usable, then.middles(), np.nan)
 
     def states_in(each: int) -> Floats:
-        has_failed = probes.trusted & (intervals(each).width == FAILED)
+        has_failed = probes.trusted & (traces[each].intervals.width == FAILED)
         return states(middles(each), has_failed, probes.cell_steps)
 
-    low, width = now = intervals(round_)
-    heard, failed = probes.fitted & probes.is_narrow(width), probes.fitted & (width == FAILED)
-    wanted, silent = probes.fitted & ~heard, probes.fitted & (width == UNHEARD)
+    low, width, is_disputed = now = traces[round_].intervals
+    heard, failed = probes.fitted & probes.is_narrow(now), probes.fitted & (width == FAILED)
+    silent, age = probes.fitted & (width == UNHEARD), traces[round_].ages(round_)
+    earlier = sorted(traces.keys() - {round_}, reverse=True)
     anchors = [each for each in earlier if is_anchor(each, round_)]
-    mean, sigma, shared = predict(
-        probes.places, wanted, round_, anchors, middles, probes.cell_steps
+    dither_sigma, dither_bias = _dither_error(probes, low[heard], width[heard])
+    rounding = float(np.mean(dither_sigma**2)) if heard.any() else 0.0
+    value, sigma, shared = predict(
+        probes.places, probes.fitted & ~heard, round_, anchors, middles, probes.cell_steps
     )
-    spread = SENSOR_DEVIATIONS * np.hypot(sigma, shared)
+    is_predicted = np.isfinite(value) & (width <= 0)
+    # A reading that stays in its cell hides the error of its anchor from the calibration.
+    sigma, shared = np.where(is_predicted, [np.sqrt(sigma**2 + rounding), shared], 0.0)
+    rate, size = fit_jumps([middles(round_ - n) for n in range(JUMP_ROUNDS + 1)], probes.cell_steps)
+    jump = size * np.log(max(rate / END_JUMP_RISK, 1))
+    spread = np.maximum(END_DEVIATIONS * np.hypot(sigma, shared), jump * is_predicted)
 
-    # Limits take the place of a prediction that is missing, or that says less than they do.
-    middle, reach = _limits(probes, now, wanted & np.isnan(mean), map(middles, earlier), surge)
-    mean = np.where(np.isfinite(mean) & (width <= 0), mean.clip(0, probes.steps), middle)
-    furthest = np.maximum(mean, probes.steps - mean)
-    is_predicted = (spread < furthest) & (width <= 0)
-    sigma, shared, spread = np.where(is_predicted, [sigma, shared, spread], 0.0)
-    bias = np.where(is_predicted, 0.0, np.minimum(reach, furthest))
-    lost, suspicion = silence
-    rise = np.minimum(surge, probes.steps - mean) * (is_predicted & (lost + suspicion > 0))
-    bound = np.minimum(spread + bias + suspicion * rise, furthest)
-    sigma[heard], bias[heard] = _dither_error(probes, low[heard], width[heard])
+    _, last_round, last, moving = traces[round_]
+    last = np.where(last_round >= probes.placed_round, last, np.nan)
+    # Its neighbours say little of a reading that was last seen leaving them behind.
+    centre = np.where(is_predicted & ~(is_suspect & moving), value.clip(0, probes.steps), last)
+    reach = np.where(is_suspect | ~is_predicted, surge + probes.cell_steps, 0)
+    furthest = np.where(reach > 0, last, np.nan)
+    bias = reach + np.nan_to_num(np.abs(centre - furthest))
+    # Only whole steps can be read, so the ends are the nearest of those.
+    lower = np.fmax(np.round(np.fmin(centre, furthest) - reach - spread), 0)
+    upper = np.fmin(np.round(np.fmax(centre, furthest) + reach + spread), probes.steps)
+    lower = np.where(width > 0, low, lower)
+    upper = np.where(width > 0, low + width - 1, upper)
+    value = np.where(is_predicted, centre, np.where(age <= PERSISTENCE_ROUNDS, last, np.nan))
+    value = np.where(width > 0, np.where(is_disputed, value, now.middles()), value)
+    bias = np.where(width > 0, width, bias)
+    sigma[heard], bias[heard] = dither_sigma, dither_bias
 
-    recent = [middles(round_ - age) for age in range(JUMP_ROUNDS + 1)]
-    jump_rate, jump_size = fit_jumps(recent, probes.cell_steps)
+    kinds = [heard, failed, probes.fitted & is_disputed, silent & is_suspect]
+    state = np.select(kinds, [State.HEARD, State.FAILED, State.DISPUTED, State.SUSPECT])
+    present = np.where(silent, chance_of_reading(silent, round_, anchors, states_in), 1.0)
+    numbers = value.clip(lower, upper), lower, upper, sigma, shared, bias, present
+    value, lower, upper, sigma, shared, bias, present = np.where(probes.fitted, numbers, np.nan)
+    last = np.where(heard, np.nan, last)
     return Field(
-        mean=np.where(probes.fitted, mean, np.nan),
-        bound=np.where(probes.fitted, bound, np.nan),
-        heard=heard,
-        failed=failed,
-        present=np.where(silent, chance_of_reading(silent, round_, anchors, states_in), ~failed),
-        sigma=sigma,
-        shared=shared,
-        bias=bias * probes.fitted,
-        jump_rate=jump_rate * silent,
-        jump_size=jump_size * silent,
-        lost=lost,
-        suspicion=suspicion,
-        rise=rise,
+        state.astype(np.int8), value, lower, upper, sigma, shared, bias, present, age, last, moving
     )
-
-
-def _limits(
-    probes: Probes, now: Intervals, wanted: Flags, earlier: Iterable[Floats], surge: Floats
-) -> tuple[Floats, Floats]:
-    """Return a value for each probe, and how far from it the reading can be, with no prediction.
-
-    That is its interval, or for the `wanted` the surge about its last reading, or the whole range.
-    """
-    last = np.full(len(wanted), np.nan)
-    for middles in earlier:
-        if not (unfound := wanted & np.isnan(last)).any():
-            break
-        last[unfound] = middles[unfound]
-    reach = np.where(np.isnan(last), probes.steps, surge + probes.cell_steps)
-    half, has_interval = (now.width - 1) / 2, now.width > 0
-    middle = np.where(has_interval, now.low + half, np.nan_to_num(last, nan=probes.steps / 2))
-    return middle, np.where(has_interval, half, reach)
 
 
 def _dither_error(probes: Probes, low: Ints, width: Ints) -> tuple[Floats, Floats]:
@@ -138,9 +178,11 @@ def _dither_error(probes: Probes, low: Ints, width: Ints) -> tuple[Floats, Float
     Of an interval of any other width, nothing is assumed but that it holds the reading.
     """
     cuts = -1, *probes.cuts, probes.steps
-    is_cut = np.isin(low - 1, cuts) | np.isin(low + width - 1, cuts)
+    is_cut_below, is_cut_above = np.isin(low - 1, cuts), np.isin(low + width - 1, cuts)
     # A cut cell may be part of a coarser one, which the widest in the round gives away.
-    whole = np.where(is_cut, max(width.max(initial=0), probes.cell_steps), width).astype(float)
-    is_dithered = whole % probes.cell_steps == 0
+    widest = max(width.max(initial=0), probes.cell_steps)
+    whole = np.where(is_cut_below | is_cut_above, widest, width).astype(float)
+    is_exact = (width == 1) & (is_cut_below & is_cut_above)
+    is_dithered = (whole % probes.cell_steps == 0) & ~is_exact
     sigma = np.where(is_dithered, np.sqrt((whole**2 - 1) / 12), 0.0)
     return sigma, np.where(is_dithered, whole - width, width - 1) / 2

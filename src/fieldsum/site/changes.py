@@ -4,10 +4,13 @@ Changes to the layout hold from the next round. Corrections say what a probe's r
 during a period, which may have begun in the past.
 """
 
+from collections.abc import Iterable
 from datetime import UTC, datetime
 from typing import Annotated, Any, Literal
 
 from pydantic import AfterValidator, BaseModel, ConfigDict, Field
+
+from fieldsum.site.model import Site
 
 
 def _printable(text: str) -> str:
@@ -16,13 +19,8 @@ def _printable(text: str) -> str:
     return text
 
 
-def _in_utc(time: datetime) -> datetime:
-    return time if time.tzinfo else time.replace(tzinfo=UTC)
-
-
 Text = Annotated[str, Field(max_length=500), AfterValidator(_printable)]
 Name = Annotated[str, Field(min_length=1, max_length=200), AfterValidator(_printable)]
-Time = Annotated[datetime, AfterValidator(_in_utc)]
 
 
 class _Change(BaseModel):
@@ -89,8 +87,10 @@ class AddChannel(_Change):
 
 class _ProbeCorrection(_Change):
     channel: Name
-    start: Time | None = Field(default=None, description="By default, the next round.")
-    end: Time | None = Field(default=None, description="By default, until the unit is replaced.")
+    start: datetime | None = Field(default=None, description="By default, the next round.")
+    end: datetime | None = Field(
+        default=None, description="By default, until the unit is replaced."
+    )
 
 
 class Calibrate(_ProbeCorrection):
@@ -108,10 +108,10 @@ class MarkBad(_ProbeCorrection):
 
 
 class Revoke(_Change):
-    """Believe nothing from a sensor ever again, as when it has been stolen."""
+    """Believe nothing from a sensor or a base ever again, as when it has been stolen."""
 
     kind: Literal["revoke"] = "revoke"
-    start: Time | None = Field(default=None, description="By default, the next round.")
+    start: datetime | None = Field(default=None, description="By default, the next round.")
 
 
 Correction = Calibrate | MarkBad | Revoke
@@ -132,6 +132,15 @@ class Version(BaseModel):
     author: str = ""
     key: str = ""
     """Chosen by the client, so that a request which is sent twice is applied once."""
+
+
+def placed(changes: Iterable[Change], site: Site) -> tuple[Change, ...]:
+    """Give the site's zone to each time that names none."""
+
+    def times(change: Change) -> dict[str, datetime]:
+        return {name: site.placed(time) for name, time in change if isinstance(time, datetime)}
+
+    return tuple(change.model_copy(update=times(change)) for change in changes)
 
 
 def describe(change: Change) -> str:
@@ -161,5 +170,5 @@ def describe(change: Change) -> str:
         ("from", getattr(change, "start", None)),
         ("to", getattr(change, "end", None)),
     ):
-        text += f" {word} {time.astimezone(UTC):%Y-%m-%d %H:%M}" if time else ""
+        text += f" {word} {time.astimezone(UTC):%Y-%m-%d %H:%M} UTC" if time else ""
     return text

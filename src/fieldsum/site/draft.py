@@ -125,7 +125,7 @@ class Draft:
                     raise SiteError("a channel needs a new name, of letters, digits and '_'")
                 self.channels[change.name] = parse_channel(change.name, change.settings)
             case Revoke():
-                _sensor(self._node(change.name)).is_revoked = True
+                self._node(change.name).is_revoked = True
             case Calibrate() | MarkBad():
                 _sensor(self._node(change.name))
                 self._check_channels([change.channel])

@@ -3,6 +3,7 @@
 import csv
 import io
 import json
+import re
 from collections import Counter
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -13,6 +14,9 @@ from numpy.typing import NDArray
 
 from fieldsum.site.model import SiteError
 
+_FORMULA = re.compile(r"'*\s*(?![-+]?[0-9.]+(?:e[-+]?[0-9]+)?$)[-+=@]")
+"""Text that begins like a formula and is not a number, or such text after quotes."""
+
 
 class Table:
     """A CSV file with a header. If its `text` is given, `path` only names it in errors."""
@@ -21,8 +25,8 @@ class Table:
         self.path = path
         reader = csv.reader(io.StringIO(read_text(path) if text is None else text, newline=""))
         try:
-            self.header = [name.strip() for name in next(reader, [])]
-            self._rows = list(reader)
+            self.header = [_as_meant(name).strip() for name in next(reader, [])]
+            self._rows = [list(map(_as_meant, row)) for row in reader]
         except csv.Error as error:
             raise SiteError(f"{path}, line {reader.line_num}: {error}") from error
         if twice := [name for name, times in Counter(self.header).items() if name and times > 1]:
@@ -93,5 +97,15 @@ def read_json(path: Path) -> Any:
 
 def table_text(header: Sequence[str], columns: Sequence[Sequence[Any]]) -> str:
     text = io.StringIO()
-    csv.writer(text, lineterminator="\n").writerows([header, *zip(*columns, strict=True)])
+    rows = header, *zip(*columns, strict=True)
+    csv.writer(text, lineterminator="\n").writerows(map(inert, row) for row in rows)
     return text.getvalue()
+
+
+def inert(cell: Any) -> Any:
+    """Put a quote before text that a spreadsheet would run as a formula, as OWASP advises."""
+    return f"'{cell}" if isinstance(cell, str) and _FORMULA.match(cell) else cell
+
+
+def _as_meant(cell: str) -> str:
+    return cell[1:] if cell[:1] == "'" and _FORMULA.match(cell, 1) else cell

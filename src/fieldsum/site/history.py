@@ -8,7 +8,7 @@ past. See journal/a-site-that-changes.md.
 import math
 from bisect import bisect_right
 from collections import defaultdict
-from collections.abc import Container, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
 from datetime import datetime
 from functools import cached_property, lru_cache
@@ -30,6 +30,8 @@ class Period:
     sensor: int
     from_round: int
     until_round: float
+    is_of_base: bool = False
+    """It revokes a base, and so may bear on any sensor."""
 
     def bears_on(self, channel: str) -> bool:
         return isinstance(self.change, Revoke) or self.change.channel == channel
@@ -72,13 +74,9 @@ class SiteHistory:
         edge = bisect_right(self._edges, round_)
         return self._corrected(self._edges[edge - 1]) if edge else self._layout(0)
 
-    def edges(self, first: int, last: int, names: Container[str]) -> list[int]:
-        """The rounds after `first`, up to `last`, in which something changes for these nodes."""
-        edges = {v.from_round for v in self.versions if any(c.name in names for c in v.changes)}
-        for period in self.periods:
-            if period.change.name in names:
-                edges |= {period.from_round, int(min(period.until_round, last + 1))}
-        return sorted(edge for edge in edges if first < edge <= last)
+    def edges(self, first: int, last: int) -> list[int]:
+        """The rounds after `first`, up to `last`, in which the site is not as it was."""
+        return self._edges[bisect_right(self._edges, first) : bisect_right(self._edges, last)]
 
     def layout(self, round_: int) -> Site:
         """The site of this round without any correction, which no later version can alter."""
@@ -123,6 +121,11 @@ class SiteHistory:
     def periods_in(self, round_: int) -> Iterator[Period]:
         return (each for each in self.periods if each.from_round <= round_ < each.until_round)
 
+    def revocation(self, round_: int) -> int:
+        """The last version that revokes a base for this round, or 0. Its deliveries are void."""
+        voiding = (each for each in self.periods_in(round_) if each.is_of_base)
+        return max((period.version.number for period in voiding), default=0)
+
     def _period(self, version: Version, change: Correction) -> Period:
         first = math.floor(self._rounds_to(change.start)) if change.start else version.from_round
         first, until = max(first, 0), math.inf
@@ -131,7 +134,8 @@ class SiteHistory:
             until = next(units, math.inf)
             if change.end:
                 until = min(until, math.ceil(self._rounds_to(change.end)))
-        return Period(version, change, self._final.id_of[change.name], first, until)
+        node = self._final.id_of[change.name]
+        return Period(version, change, node, first, until, self._final.nodes[node].role == "base")
 
     def _problem_with(self, period: Period) -> str | None:
         change = period.change

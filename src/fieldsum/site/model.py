@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 from datetime import datetime
 from functools import cached_property
 from typing import NamedTuple
+from zoneinfo import ZoneInfo
 
 import numpy as np
 from numpy.typing import NDArray
@@ -132,7 +133,7 @@ class Site:
     absent: frozenset[int] = frozenset()
     """Nodes that have been retired, or are yet to be installed."""
     revoked: frozenset[int] = frozenset()
-    """Sensors whose keys may be in the wrong hands."""
+    """Nodes whose keys may be in the wrong hands."""
     bad: Mapping[str, frozenset[int]] = field(default_factory=dict)
     """By channel: the sensors whose probes are marked bad."""
     calibrations: Mapping[str, Mapping[int, Calibration]] = field(default_factory=dict)
@@ -199,6 +200,10 @@ class Site:
         gain, offset = np.ones(self.sensor_count), np.zeros(self.sensor_count)
         gain[list(known)], offset[list(known)] = zip(*known.values(), strict=True)
         return gain[ids] * value + offset[ids], gain[ids] * bound
+
+    def placed(self, time: datetime) -> datetime:
+        """Give a typed time the site's zone, unless it names another."""
+        return time if time.tzinfo else time.replace(tzinfo=ZoneInfo(self.timezone))
 
     def channel_number(self, name: str) -> int:
         names = [channel.name for channel in self.channels]

@@ -17,6 +17,7 @@ from fieldsum.formats import FormatError
 from fieldsum.planner.provisioning import BaseSetup
 from fieldsum.protocol.backhaul import Delivery
 from fieldsum.protocol.modem import Modem, ModemError, modem_key
+from fieldsum.site.folder import decode_site
 from fieldsum.station.core import Station
 from fieldsum.station.decoding.solver import compile_kernels
 from fieldsum.station.gateway.endpoint import GatewayEndpoint
@@ -45,6 +46,7 @@ async def run_base(config: Config, base: int) -> None:
         await asyncio.to_thread(compile_kernels)  # Now, and not while a radio waits for a reply.
         endpoint: asyncio.DatagramProtocol = radio
         if address.gateway:
+            config.check_clock(decode_site(installation.site).start)
             endpoint = GatewayEndpoint(address.gateway, config.clock, radio.make_station)
         try:
             transport, _ = await asyncio.get_running_loop().create_datagram_endpoint(

@@ -4,7 +4,7 @@ Every write returns only once a quorum has it on disk, and every read but `follo
 all that was acknowledged before it began. Otherwise they raise `StoreUnavailableError`.
 
 answers, queries, site, backhaul,
-audit, history, mail,
+audit, history,
 leases, table                  what is kept, each on a `log`, in one of the `streams`
 log, read_index                reads that no member can pass off stale
 link, connection               requests, repeated until some member answers
@@ -31,7 +31,6 @@ from fieldsum.store.history import HistoryFiles
 from fieldsum.store.leases import Leases
 from fieldsum.store.link import PATIENCE_S, Link
 from fieldsum.store.log import Log
-from fieldsum.store.mail import Mail
 from fieldsum.store.queries import Queries
 from fieldsum.store.read_index import ReadIndex
 from fieldsum.store.signals import Signals
@@ -60,15 +59,14 @@ class Store:
         self.queries = Queries(ledger)
         self.answers = Answers(answers)
         self.history = HistoryFiles(history)
-        self.deliveries = Deliveries(Log(link, "deliveries"))
-        self.checkpoints = Table(state, "checkpoint")
+        self.deliveries = Deliveries(Log(link, "deliveries"), Table(history, "early"))
         self.health = Table(state, "health")
+        self.marks = Table(history, "mark")
         self.alerts = Table(accounts, "alert")
         self.alert_events = Table(accounts, "alert-event")
         self.users = Table(accounts, "user")
         self.audit = AuditLog(accounts)
         self.leases = Leases(Table(state, "lease"))
-        self.mail = Mail(Log(link, "mail"))
         self.fields = Table(rounds, "field")
         self.radio = Table(rounds, "radio")
         self.signals = Signals(link)

@@ -55,10 +55,7 @@ class Answers:
     async def publish(self, answer: Answer) -> Answer:
         """Returns what stands under the answer's revision: another's, if they came first."""
         subject = _subject(answer.query, answer.round // ROUNDS_A_SUBJECT)
-        chain = self._chains[subject] = self._chains.pop(subject, _Chain())
-        if len(self._chains) > _CHAINS_REMEMBERED:
-            self._chains.popitem(last=False)
-        async with chain.lock:
+        async with (chain := self._chain(subject)).lock:
             caught_up = chain.last is None
             if caught_up:
                 await self._catch_up(subject, chain)
@@ -77,9 +74,16 @@ class Answers:
                     )
                 await self._catch_up(subject, chain)
                 caught_up = True
-        cursor = chain.cursors[answer.round][answer.revision - 1]
-        [record] = await self._log.read(subject, cursor - 1, cursor)
-        return Answer.decode(record.data)
+        return await self._read(subject, chain.cursors[answer.round][answer.revision - 1])
+
+    async def standing(self, query: str, round_: int) -> Answer | None:
+        """The last revision of a round that this writer knows of. `publish` tells of any later."""
+        subject = _subject(query, round_ // ROUNDS_A_SUBJECT)
+        async with (chain := self._chain(subject)).lock:
+            if round_ not in chain.cursors:
+                await self._catch_up(subject, chain)
+        cursors = chain.cursors.get(round_)
+        return await self._read(subject, cursors[-1]) if cursors else None
 
     async def barrier(self) -> int:
         """A cursor that covers every answer published before this call. Fails without a quorum."""
@@ -122,6 +126,16 @@ class Answers:
             async for page in pages:
                 for published in _published(page):
                     yield published
+
+    def _chain(self, subject: str) -> _Chain:
+        chain = self._chains[subject] = self._chains.pop(subject, _Chain())
+        if len(self._chains) > _CHAINS_REMEMBERED:
+            self._chains.popitem(last=False)
+        return chain
+
+    async def _read(self, subject: str, cursor: int) -> Answer:
+        [record] = await self._log.read(subject, cursor - 1, cursor)
+        return Answer.decode(record.data)
 
     async def _catch_up(self, subject: str, chain: _Chain) -> None:
         if head := await self._log.head(subject):

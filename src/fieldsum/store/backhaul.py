@@ -1,8 +1,11 @@
 """The deliveries that bases send to the engine."""
 
+import asyncio
 import hashlib
+import json
+import math
 import struct
-from collections.abc import AsyncGenerator, Iterable, Iterator
+from collections.abc import AsyncGenerator, Callable, Iterable, Iterator, Sequence
 from contextlib import aclosing
 from itertools import groupby
 from typing import NamedTuple
@@ -13,10 +16,17 @@ from fieldsum.formats import FORMATS
 from fieldsum.protocol.backhaul import EXTERNAL, Delivery, DeliveryError
 from fieldsum.store.log import Log, Record
 from fieldsum.store.streams import ROUNDS_A_SUBJECT
+from fieldsum.store.table import Table
 
 log = structlog.get_logger()
 
 _LENGTH = struct.Struct(">I")
+_EARLY_ROUNDS = 1
+"""What is allowed for a sender's clock."""
+_FEW_RECORDS = 50
+
+Now = Callable[[], int] | None
+"""Gives the round that is under way."""
 
 
 class Delivered(NamedTuple):
@@ -29,10 +39,13 @@ class Deliveries:
 
     A base that repeats itself within two minutes is ignored. A later repeat is stored again, and
     the engine keeps only one reading for each round, sensor and channel.
+
+    A reader that gives its clock refuses deliveries from the future. It notes them in `early`, so
+    that they stay refused when their round has come, and in every rebuilding.
     """
 
-    def __init__(self, log: Log) -> None:
-        self._log = log
+    def __init__(self, log: Log, early: Table) -> None:
+        self._log, self._early = log, early
 
     async def add(self, deliveries: Iterable[Delivery]) -> None:
         """Returns once all are on disk. Within an area their order is kept."""
@@ -53,45 +66,69 @@ class Deliveries:
         records = await self._log.read(subject, after, head.cursor) if head else []
         return Delivered(head.cursor if head else after, list(_unpack(records)))
 
-    async def peek_external(self, after: int) -> Iterator[Delivered] | None:
-        """The next records of plain readings, of any area. None proves nothing."""
-        records = await self._log.peek(_subject("*", "*", EXTERNAL), after)
-        return (Delivered(r.cursor, list(_unpack([r]))) for r in records) if records else None
-
-    async def follow(self, area: int, after: int = 0) -> AsyncGenerator[Delivered, None]:
+    async def follow(
+        self, area: int, after: int = 0, now_round: Now = None
+    ) -> AsyncGenerator[Delivered, None]:
         async with aclosing(self._log.follow(_subject(area), after)) as pages:
             async for page in pages:
-                yield Delivered(page[-1].cursor, list(_unpack(page)))
+                yield Delivered(page[-1].cursor, await self._timely(area, page, now_round))
 
-    async def since(self, area: int, after: int = 0) -> Delivered:
+    async def since(self, area: int, after: int = 0, now_round: Now = None) -> Delivered:
         """All that has reached the store by now, after the cursor."""
-        barrier = await self._log.barrier()
-        newest = await self._log.subjects(_subject(area), barrier)
-        heads = await self._log.heads(newest, barrier)
-        through = max((head.cursor for head in heads.values()), default=0)
+        through = max((head.cursor for head in (await self._heads(area)).values()), default=0)
         records = await self._log.read(_subject(area), after, through)
-        return Delivered(max(after, through), list(_unpack(records)))
+        return Delivered(max(after, through), await self._timely(area, records, now_round))
 
-    async def cursor_before(self, area: int, round_: int) -> int:
-        """A cursor that is before every delivery of this round or a later one, by under a day."""
+    async def days(self, area: int) -> dict[int, int]:
+        """Each day that has deliveries, with the cursor of its last."""
+        heads = sorted((await self._heads(area)).values(), key=lambda head: head.cursor)
+        return {day: head.cursor for head in heads if (day := _day_of(head.subject)) >= 0}
+
+    async def barrier(self) -> int:
+        """A cursor that covers every delivery that was stored before this call."""
+        return await self._log.barrier()
+
+    async def between(
+        self, area: int, first: int, last: int, now_round: Now = None
+    ) -> list[Delivery]:
+        """All that has reached the store by now for these rounds, both included."""
         barrier = await self._log.barrier()
-        subjects = await self._log.subjects(_subject(area), barrier)
-        days = {subject: subject.rpartition(".")[2] for subject in subjects}
-        first_day = round_ // ROUNDS_A_SUBJECT
-        recent = [each for each, day in days.items() if day.isdecimal() and int(day) >= first_day]
-        firsts = [
-            await self._log.page(subject, 0, head.cursor, limit=1)
-            for subject, head in (await self._log.heads(recent, barrier)).items()
+        days = range(first // ROUNDS_A_SUBJECT, last // ROUNDS_A_SUBJECT + 1)
+        subjects = await self._log.subjects(
+            _subject(area, "*" if len(days) > 1 else days[0]), barrier
+        )
+        heads = await self._log.heads([each for each in subjects if _day_of(each) in days], barrier)
+        records = sorted(await self._log.read_whole(heads), key=lambda record: record.cursor)
+        noted = [
+            json.loads(entry.value) for entry in (await self._early.items(f"{area}.*")).values()
         ]
-        return min((first.cursor - 1 for [first] in firsts), default=barrier)
+        timely = await self._timely(area, records, now_round, noted)
+        return [each for each in timely if first <= each.round <= last]
 
-    async def between(self, area: int, first_round: int, last_round: int) -> list[Delivery]:
-        """Those heard in these rounds, both included, that are still retained."""
-        days = range(max(0, first_round) // ROUNDS_A_SUBJECT, last_round // ROUNDS_A_SUBJECT + 1)
-        heads = await self._log.heads([_subject(area, day) for day in days])
-        records = await self._log.read_whole(heads)
-        records.sort(key=lambda record: record.cursor)
-        return [each for each in _unpack(records) if first_round <= each.round <= last_round]
+    async def _heads(self, area: int) -> dict[str, Record]:
+        barrier = await self._log.barrier()
+        return await self._log.heads(await self._log.subjects(_subject(area), barrier), barrier)
+
+    async def _timely(
+        self, area: int, records: list[Record], now_round: Now, noted: Sequence[list[int]] = ()
+    ) -> list[Delivery]:
+        """Unpack records, less what is from the future. `noted` has what `early` holds."""
+        last_round = now_round() + _EARLY_ROUNDS if now_round else math.inf
+
+        def unpack() -> list[Delivery]:
+            return [
+                delivery
+                for record in records
+                for delivery in _unpack([record])
+                if not any(record.cursor <= at and delivery.round > last for at, last in noted)
+            ]
+
+        deliveries = await asyncio.to_thread(unpack) if len(records) > _FEW_RECORDS else unpack()
+        if early := {each.base for each in deliveries if each.round > last_round}:
+            log.warning("refused deliveries from the future", area=area, bases=sorted(early))
+            note = records[-1].cursor, last_round
+            await self._early.put(f"{area}.{note[0]}", json.dumps(note).encode())
+        return [each for each in deliveries if each.round <= last_round]
 
     async def _append(self, subject: str, deliveries: Iterable[Delivery]) -> None:
         encoded = [delivery.encode() for delivery in deliveries]
@@ -100,8 +137,14 @@ class Deliveries:
 
 
 def _subject(area: int | str, day: int | str = "*", base: int | str = "*") -> str:
-    """Deliveries in an older format stay under their own subjects, unread, until they expire."""
+    """Deliveries in an older format stay under their own subjects, unread."""
     return f"v{FORMATS['deliveries']}.{base}.{area}.{day}"
+
+
+def _day_of(subject: str) -> int:
+    """A base can write any ending. Returns -1 for one that is no day."""
+    day = subject.rpartition(".")[2]
+    return int(day) if day.isdecimal() and len(day) < 10 else -1
 
 
 def _unpack(records: Iterable[Record]) -> Iterator[Delivery]:

@@ -1,27 +1,47 @@
 """The history of readings: a Parquet file for each area and day, and one chain that lists them.
 
 A file is saved under the digest of its content before the record that names it. A day may be listed
-again with better files, if more of its readings arrive; the last record of a day is the one to use.
+again, if more of its readings arrive; of its files, the one that rests on most is the one to use.
 """
 
 import asyncio
 import hashlib
 import json
-from collections.abc import Mapping
-from contextlib import suppress
+from collections import defaultdict
+from collections.abc import AsyncGenerator
+from contextlib import aclosing, suppress
 from typing import NamedTuple
 
+from fieldsum.formats import FORMATS
 from fieldsum.store.errors import ConflictError, StoreUnavailableError
+from fieldsum.store.link import insist
 from fieldsum.store.log import Log, Record
 from fieldsum.store.table import Table
 
-_SUBJECT = "days"
+_SUBJECT = f"days-v{FORMATS['history']}"
 
 
 class DayFile(NamedTuple):
     digest: str
-    heard: int
-    """How many of its readings were heard."""
+    cursor: int
+    """It takes in every delivery up to this one."""
+    revocation: int
+    """The `SiteHistory.revocation` that it took account of."""
+    first_round: int
+    """That any base delivered for."""
+
+
+class Listing(NamedTuple):
+    area: int
+    day: int
+    file: DayFile
+    changed: list[int]
+    """The first and last round whose records differ from what could be read before, if any do."""
+
+    @classmethod
+    def decode(cls, data: bytes) -> "Listing":
+        area, day, file, changed = json.loads(data)
+        return cls(area, day, DayFile(*file), changed)
 
 
 def digest_of(content: bytes) -> str:
@@ -33,10 +53,8 @@ class HistoryFiles:
         self._log, self._files = log, Table(log, "file")
         self._last: Record | None = None
         self._reading = asyncio.Lock()
-        self.days: dict[int, dict[int, DayFile]] = {}
-        """By day and area, as of the last `catch_up`."""
-        self.first_round: int | None = None
-        """Where the history begins. None until a day has been listed."""
+        self.files: dict[int, dict[int, DayFile]] = defaultdict(dict)
+        """By area and day, as of the last `catch_up`."""
 
     async def catch_up(self) -> None:
         """Learn of every day that was listed before this call."""
@@ -44,10 +62,18 @@ class HistoryFiles:
         async with self._reading:
             after = self._last.cursor if self._last else 0
             for record in await self._log.read(_SUBJECT, after, head.cursor if head else 0):
-                entry = json.loads(record.data)
-                files = {int(area): DayFile(*file) for area, file in entry["files"].items()}
-                self.days[entry["day"]] = self.days.get(entry["day"], {}) | files
-                self.first_round, self._last = entry["first_round"], record
+                area, day, file, _ = Listing.decode(record.data)
+                both = file, self.files[area].get(day, file)
+                self.files[area][day] = max(both, key=lambda each: (each.revocation, each.cursor))
+                self._last = record
+
+    async def follow(self, after: int) -> AsyncGenerator[tuple[int, Listing], None]:
+        """Each listing after the cursor, with its own, for ever. `files` has it by then."""
+        async with aclosing(self._log.follow(_SUBJECT, after)) as pages:
+            async for page in pages:
+                await insist(self.catch_up)
+                for record in page:
+                    yield record.cursor, Listing.decode(record.data)
 
     async def add_file(self, content: bytes) -> str:
         """Save a file, unless it is there already, and return its digest."""
@@ -57,11 +83,13 @@ class HistoryFiles:
                 await self._files.put(digest, content, version=0)
         return digest
 
-    async def list_day(self, day: int, files: Mapping[int, DayFile], first_round: int) -> None:
-        """Raises `ConflictError` if another day was listed since the last `catch_up`."""
-        entry = {"day": day, "files": files, "first_round": first_round}
-        await self._log.extend(_SUBJECT, json.dumps(entry).encode(), self._last)
-        await self.catch_up()
+    async def list_day(self, listing: Listing) -> None:
+        is_listed = False
+        while not is_listed:
+            with suppress(ConflictError):  # Another day was listed since the last `catch_up`.
+                await self._log.extend(_SUBJECT, json.dumps(listing).encode(), self._last)
+                is_listed = True
+            await self.catch_up()
 
     async def read_file(self, digest: str) -> bytes:
         entry = await self._files.get(digest)

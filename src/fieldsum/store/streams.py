@@ -7,12 +7,11 @@ from typing import Any
 
 from fieldsum.config import StoreConfig
 from fieldsum.store.link import Link, NotYetError
-from fieldsum.units import DAY_S
 
 ROUNDS_A_SUBJECT = 144
 """A day, at ten minutes a round. A subject for each round would fill a member's memory."""
 
-DERIVED_STREAMS = ("state", "rounds", "mail")
+DERIVED_STREAMS = ("state", "rounds")
 """Only for what can be recomputed: after a power cut, the members may replace one by an empty one.
 
 See journal/losing-derived-data.md.
@@ -22,19 +21,12 @@ IRREPLACEABLE_STREAMS = (*PERMANENT_STREAMS, "deliveries")
 STREAMS = (*DERIVED_STREAMS, "accounts", "answers", "history", "deliveries", "ledger")
 """A record refers only to records in its own stream or a later one. Backups rely on this order."""
 
-_DAY_NS = int(DAY_S) * 10**9
-_MAIL_DAYS = 2
 _APPEND_ONLY = {"deny_delete": True, "deny_purge": True}
 _LATEST_ONLY = {"max_msgs_per_subject": 1}
 
 
 def stream_config(store: StoreConfig, name: str) -> dict[str, Any]:
-    retention: dict[str, dict[str, Any]] = {
-        "deliveries": {"max_age": int(store.raw_days * _DAY_NS)},
-        "mail": {"max_age": _MAIL_DAYS * _DAY_NS},
-        "state": _LATEST_ONLY,
-        "rounds": _LATEST_ONLY | {"max_age": int(store.derived_days * _DAY_NS)},
-    }
+    """No stream has an age limit: a member whose clock ran ahead would enforce it on its own."""
     return {
         "name": name,
         "subjects": [f"{name}.>"],
@@ -42,8 +34,7 @@ def stream_config(store: StoreConfig, name: str) -> dict[str, Any]:
         "num_replicas": len(store.members),
         "allow_direct": True,
         "republish": {"src": f"{name}.>", "dest": f"news.{name}.>", "headers_only": True},
-        **(_APPEND_ONLY if name in IRREPLACEABLE_STREAMS else {}),
-        **retention.get(name, {}),
+        **(_APPEND_ONLY if name in IRREPLACEABLE_STREAMS else _LATEST_ONLY),
     }
 
 
@@ -68,6 +59,19 @@ async def create_stream(link: Link, store: StoreConfig, name: str) -> None:
     await link.persist(attempt)
 
 
+async def delete_stream(link: Link, name: str) -> None:
+    assert name not in IRREPLACEABLE_STREAMS
+
+    async def attempt(timeout_s: float) -> None:
+        if name in ((await link.manage("STREAM.NAMES", timeout_s))["streams"] or ()):
+            # A stream with no leader sends no reply, so the list of streams is the only proof.
+            subject = f"{link.api}.STREAM.DELETE.{name}"
+            await link.connection.publish(subject, reply=link.new_inbox())
+            raise NotYetError(f"the stream {name} is still there")
+
+    await link.persist(attempt)
+
+
 async def replace_stream(link: Link, store: StoreConfig, name: str) -> None:
     """Put an empty stream in the place of a derived one.
 
@@ -77,13 +81,6 @@ async def replace_stream(link: Link, store: StoreConfig, name: str) -> None:
     """
     assert name in DERIVED_STREAMS
     settings = stream_config(store, name) | {"first_seq": time.time_ns() // 1000}
-
-    async def delete(timeout_s: float) -> None:
-        if name in await existing_streams(link):
-            # A stream with no leader sends no reply, so the list of streams is the only proof.
-            subject = f"{link.api}.STREAM.DELETE.{name}"
-            await link.connection.publish(subject, reply=link.new_inbox())
-            raise NotYetError(f"the stream {name} is still there")
 
     async def create(timeout_s: float) -> None:
         if name in await existing_streams(link):  # An earlier attempt's reply was lost.
@@ -96,5 +93,5 @@ async def replace_stream(link: Link, store: StoreConfig, name: str) -> None:
                 return
         raise NotYetError(f"too few members can take the stream {name}")
 
-    await link.persist(delete)
+    await delete_stream(link, name)
     await link.persist(create)

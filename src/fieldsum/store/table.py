@@ -105,6 +105,11 @@ class Table:
         await self._log.discard(subject, before)
         await self._log.discard(f"piece.{token(subject)}.>", before)
 
+    async def discard(self, pattern: str) -> None:
+        """Remove all the values that match, from a stream that is not permanent."""
+        for key in await self.keys(pattern):
+            await self.delete(key)
+
     async def _lay_out(self, subject: str, value: bytes) -> tuple[bytes, int]:
         """The record that stands for a value, and the cursor of its first piece, if any."""
         if len(value) <= PIECE_BYTES:

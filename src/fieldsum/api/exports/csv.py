@@ -10,6 +10,7 @@ from collections.abc import Sequence
 from fieldsum.api.exports.series import Series, iso
 from fieldsum.api.exports.tables import COLUMNS, wide_lines
 from fieldsum.site import Site
+from fieldsum.site.files import inert
 
 
 def write(_: Site, series: Sequence[Series]) -> bytes:
@@ -20,10 +21,15 @@ def write(_: Site, series: Sequence[Series]) -> bytes:
         columns = list(
             dict.fromkeys(name for line in sorted(lines, key=len, reverse=True) for name in line)
         )
-        writer.writerows([columns, *([iso(line.get(name)) for name in columns] for line in lines)])
+        writer.writerows(
+            [
+                map(inert, columns),
+                *([inert(iso(line.get(name))) for name in columns] for line in lines),
+            ]
+        )
         return text.getvalue().encode()
     writer.writerow(COLUMNS)
     for one in series:
         for cells in one.lines():
-            writer.writerows([iso(line[column]) for column in COLUMNS] for line in cells)
+            writer.writerows([inert(iso(line[column])) for column in COLUMNS] for line in cells)
     return text.getvalue().encode()

@@ -1,6 +1,6 @@
 """Checks plain readings, and stores them as deliveries from the pseudo-base `EXTERNAL`.
 
-From there on they are like any base's. The engine keeps the first reading for each round, sensor
+From there on they are like any base's. The engine keeps one reading for each round, sensor
 and channel, so a repeat is never counted twice, even if two servers take it at once. What is looked
 up here only spares the store those repeats, and lets the sender be told of a conflict.
 """
@@ -19,7 +19,6 @@ from fieldsum.site.history import SiteHistory
 from fieldsum.site.readings import Flag, Reading, Row, check
 from fieldsum.store import Store
 from fieldsum.store.streams import ROUNDS_A_SUBJECT
-from fieldsum.units import DAY_S
 
 _DAYS_REMEMBERED = 16
 
@@ -34,10 +33,8 @@ class _Day:
 
 
 class Intake:
-    def __init__(
-        self, store: Store, clock: Clock, plan: Callable[[], Plan], raw_days: float
-    ) -> None:
-        self._store, self._clock, self._plan, self._raw_days = store, clock, plan, raw_days
+    def __init__(self, store: Store, clock: Clock, plan: Callable[[], Plan]) -> None:
+        self._store, self._clock, self._plan = store, clock, plan
         self._days: OrderedDict[tuple[int, int], _Day] = OrderedDict()
 
     async def take(self, rows: Sequence[Row], flags: Iterable[Flag] = ()) -> Receipt:
@@ -74,9 +71,6 @@ class Intake:
             return Flag(row, "time", "it is in the future")
         if reading.round < 0:
             return Flag(row, "time", f"it is before the site's start, {site.start:%Y-%m-%d %H:%M}")
-        # The day is worked out again from all its deliveries, so none of them may have expired.
-        if (now_round - reading.round) * site.round_s > (self._raw_days - 1) * DAY_S:
-            return Flag(row, "time", f"it is older than store.raw_days ({self._raw_days:g}) allows")
         then = sites.layout(reading.round)
         is_fitted = then.carries[site.channels[reading.channel].name][reading.sensor]
         if reading.sensor in then.absent or not is_fitted:

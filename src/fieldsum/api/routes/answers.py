@@ -3,11 +3,11 @@
 import math
 from collections.abc import AsyncIterator, Sequence
 from dataclasses import dataclass
-from datetime import UTC, datetime
+from datetime import datetime
 from itertools import accumulate
 from typing import Annotated, Literal
 
-from fastapi import APIRouter, Depends, Path, Response
+from fastapi import APIRouter, Depends, Path, Request, Response
 from fastapi import Query as Parameter
 
 from fieldsum.api.access import QuickReader, Reader
@@ -16,6 +16,7 @@ from fieldsum.api.problems import NotFoundError, RequestError
 from fieldsum.api.schemas import AnswerPage
 from fieldsum.api.service import Service
 from fieldsum.query.model import LAST_ROUND, Answer, Query
+from fieldsum.site import Site
 
 router = APIRouter(prefix="/v1", tags=["answers"])
 
@@ -37,14 +38,16 @@ class Period:
 
 
 async def _period(
-    start: Annotated[str | None, Parameter(description="ISO 8601. UTC, unless it says.")] = None,
+    request: Request,
+    start: Annotated[str | None, Parameter(description="ISO 8601. Local, unless it says.")] = None,
     end: Annotated[str | None, Parameter(description="Likewise, but not included.")] = None,
     revisions: Literal["latest", "all"] = "latest",
 ) -> Period:
-    return Period(_time("start", start), _time("end", end), revisions == "all")
+    site = request.app.state.service.site
+    return Period(_time(site, "start", start), _time(site, "end", end), revisions == "all")
 
 
-def _time(name: str, text: str | None) -> datetime | None:
+def _time(site: Site, name: str, text: str | None) -> datetime | None:
     """Not left to pydantic, which would take a round's number for a time in 1970."""
     if text is None:
         return None
@@ -52,7 +55,7 @@ def _time(name: str, text: str | None) -> datetime | None:
         time = datetime.fromisoformat(text)
     except ValueError:
         raise RequestError(f"{name}: {text!r} is not a time such as 2027-03-01T06:00Z") from None
-    return time.replace(tzinfo=time.tzinfo or UTC)
+    return site.placed(time)
 
 
 During = Annotated[Period, Depends(_period)]

@@ -12,7 +12,7 @@ from pydantic import BaseModel, Field
 from fieldsum.api.access import Reader
 from fieldsum.api.problems import NotFoundError
 from fieldsum.api.service import Service
-from fieldsum.engine.live.archive import newest_rounds, read_snapshots
+from fieldsum.engine.live.archive import newest_rounds
 
 router = APIRouter(prefix="/v1", tags=["field"])
 
@@ -26,7 +26,9 @@ class FieldSnapshot(BaseModel):
     time: datetime
     complete: bool = Field(description="False if some area has no estimate for this round.")
     value: list[float | None]
-    bound: list[float | None] = Field(description="At 95%, for each sensor alone.")
+    bound: list[float | None] = Field(
+        description="The distance to the farther end of its interval."
+    )
     contributors: list[int]
 
 
@@ -42,18 +44,19 @@ async def get_field(
         raise NotFoundError(f"no channel {channel!r}: this site has {', '.join(site.carries)}")
     if round_ is None:
         round_ = await _latest_round(service)
-    site = (await service.store.site.read()).at(round_)
-    if not (snapshots := await read_snapshots(service.store, areas, round_)):
+    site = (sites := await service.store.site.read()).at(round_)
+    await service.store.history.catch_up()
+    records = await service.history.records(sites, round_)
+    if not records:
         raise NotFoundError(f"no field is stored for round {round_}")
 
     mean, bound = np.full((2, site.sensor_count), np.nan)
     heard = np.zeros(site.sensor_count, np.bool_)
-    for area, snapshot in snapshots.items():
-        if channel in snapshot.fields:
-            # An area's list only grows, so an older snapshot covers the start of it.
-            ids = areas[area][: len(snapshot.last_heard_round)]
-            field = snapshot.fields[channel]
-            mean[ids], bound[ids], heard[ids] = field.mean, field.bound, field.heard
+    for area, fields in records.items():
+        if field := fields.get(channel):
+            # An area's list only grows, so an older record covers the start of it.
+            ids = areas[area][: len(field.value)]
+            mean[ids], bound[ids], heard[ids] = field.value, field.bound, field.heard
     mean, bound = site.calibrated(channel, np.arange(site.sensor_count), mean, bound)
     known = site.trusted[channel] & np.isfinite(mean + bound)
 
@@ -66,7 +69,7 @@ async def get_field(
         unit=site.channel(channel).unit,
         round=round_,
         time=service.directory.time(round_ * site.round_s),
-        complete=len(snapshots) == len(areas),
+        complete=len(records) == len(areas),
         value=_where(known, value),
         bound=_where(known, bound),
         contributors=np.flatnonzero(heard & known).tolist(),

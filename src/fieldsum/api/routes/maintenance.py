@@ -97,7 +97,7 @@ def _heard_values(site: Site, plan: Plan, snapshots: Snapshots, channel: str) ->
     for area, snapshot in snapshots.items():
         if field := snapshot.fields.get(channel):
             is_read = field.heard & (field.bound <= 2 * site.channel(channel).tolerance)
-            values[plan.areas[area][: len(is_read)]] = np.where(is_read, field.mean, np.nan)
+            values[plan.areas[area][: len(is_read)]] = np.where(is_read, field.value, np.nan)
     return site.calibrated(channel, np.arange(site.sensor_count), values, values)[0]
 
 

@@ -24,7 +24,6 @@ from fieldsum.api.routes.queries import check_room
 from fieldsum.api.schemas import Explanation, PastAnswers, Reply, Saved
 from fieldsum.api.service import Service
 from fieldsum.engine.live.archive import newest_rounds
-from fieldsum.engine.live.history import answer_past
 from fieldsum.query.check import check_name, check_query
 from fieldsum.query.language import Statement, parse
 from fieldsum.query.model import Answer, Query
@@ -80,7 +79,7 @@ async def submit(
         return await while_connected(request.receive, _ask(service, statement))
     authorize(service, "write")
     asked = question.sql if isinstance(question, Sql) else question.encode().decode()
-    async with audit.recording(service.store, request, "save_query", asked):
+    async with audit.recording(service.store, request, "save_query", asked, statement.query.name):
         saved = await while_connected(request.receive, _save(service, statement, idempotency_key))
         audit.describe(saved.name)
     if saved.created:
@@ -154,7 +153,15 @@ async def understand(
         now = await _first_unsolved_round(service)
     if isinstance(question, Sql):
         statement = await service.compute(
-            lambda: parse(question.sql, site, now, name or question.name, once=once, places=places)
+            lambda: parse(
+                question.sql,
+                site,
+                now,
+                name or question.name,
+                once=once,
+                places=places,
+                site_at=service.sites.layout,
+            )
         )
     else:
         query = replace(
@@ -186,11 +193,15 @@ async def answer_once(service: Service, statement: Statement) -> list[Answer]:
         raise RequestError("no round has finished yet: ask again after the first")
     async with service.solving.turn():
         sites, now_s = await service.store.site.read(), service.clock.now_s()
+        await service.store.history.catch_up()
         if plan:
-            most = most_rows(service, statement)
-            return [await service.history.answer(sites, query, plan, now_s, most)]
-        rounds = statement.past or range(last_round, last_round + 1)
-        return await answer_past(service.store, sites, service.plan, [query], rounds, now_s)
+            answers = [
+                (await service.history.table(sites, query, plan, most_rows(service, statement)))[0]
+            ]
+        else:
+            rounds = statement.past or range(last_round, last_round + 1)
+            answers, _ = await service.history.plain(sites, [query], rounds)
+        return [replace(answer, published_s=now_s) for answer in answers]
 
 
 async def _ask(service: Service, statement: Statement) -> Response:

@@ -14,7 +14,7 @@ from fieldsum.api.problems import ConflictError
 from fieldsum.api.service import Service
 from fieldsum.api.site_schemas import QueryEffect, SitePreview, SiteVersion, SiteVersions
 from fieldsum.query.model import Query
-from fieldsum.site.changes import Change, Text, Version, describe
+from fieldsum.site.changes import Change, Text, Version, describe, placed
 from fieldsum.site.diff import Wanted, diff, listing
 from fieldsum.site.history import SiteHistory
 from fieldsum.store.site import SiteChangedError
@@ -77,10 +77,11 @@ async def change_site(
     idempotency_key: Annotated[str | None, Header(max_length=200)] = None,
 ) -> SiteVersion:
     """Make all these changes as one version, or none. It returns once the version is on disk."""
-    audit.describe("site", "; ".join(map(describe, new.changes[:_CHANGES_AUDITED])))
+    changes = placed(new.changes, service.site)
+    audit.describe("site", "; ".join(map(describe, changes[:_CHANGES_AUDITED])))
     try:
         version = await service.store.site.change(
-            new.changes,
+            changes,
             service.directory.next_round,
             key=idempotency_key or secrets.token_hex(16),
             after=new.after,
@@ -89,7 +90,7 @@ async def change_site(
         )
     except SiteChangedError as error:
         raise ConflictError(str(error)) from None
-    if version.changes != tuple(new.changes):
+    if version.changes != changes:
         raise ConflictError(f"that key has made a different change, version {version.number}")
     return _info(service, version)
 
@@ -98,7 +99,7 @@ def _preview(
     service: Service, sites: SiteHistory, queries: list[Query], proposal: Proposal
 ) -> SitePreview:
     wanted = Wanted(proposal.nodes, proposal.basins, proposal.basin_property, proposal.settings)
-    changes = (*diff(sites, wanted), *proposal.changes)
+    changes = (*diff(sites, wanted), *placed(proposal.changes, sites.latest))
     round_ = max(service.directory.next_round(), sites.latest_round)
     changed = sites.extended(Version(number=sites.version + 1, from_round=round_, changes=changes))
     effects = []

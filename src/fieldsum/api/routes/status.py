@@ -27,13 +27,10 @@ async def ready(request: Request) -> Alive:
 
 @router.get("/healthz")
 async def healthy(request: Request) -> Alive:
-    """For a monitor: 503 if this server is not ready, or if any query's answers have stopped."""
+    """For a monitor: 503 if this server is not ready, answers are overdue or history has a hole."""
     service: Service = request.app.state.service
-    if overdue := await service.progress.recently_overdue():
-        raise BusyError(
-            f"answers have stopped: {len(overdue)} of the queries are overdue, "
-            f"the first since round {min(overdue.values())}"
-        )
+    if trouble := await service.progress.recent_trouble():
+        raise BusyError(trouble)
     return Alive()
 
 

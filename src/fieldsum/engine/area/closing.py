@@ -3,7 +3,6 @@
 from collections import defaultdict
 from collections.abc import Collection
 
-from fieldsum.engine.packing import pack, unpack
 from fieldsum.protocol.backhaul import Delivery
 
 
@@ -51,13 +50,3 @@ class Closings:
     def forget_before(self, round_: int) -> None:
         for old in [old for old in self._senders if old < round_ - 1]:
             del self._senders[old]
-
-    def dump(self) -> bytes:
-        senders = [(round_, sorted(bases)) for round_, bases in self._senders.items()]
-        return pack([list(self.closed_round.items()), list(self._claimed.items()), senders])
-
-    def load(self, data: bytes) -> None:
-        (closed, claimed, senders), _ = unpack(data)
-        self.closed_round = dict(closed)
-        self._claimed.update(claimed)
-        self._senders.update((round_, set(bases)) for round_, bases in senders)

@@ -2,10 +2,10 @@
 
 import numpy as np
 
-from fieldsum.engine.area.readings import copy_into, locate
-from fieldsum.engine.snapshot import HealthTable
+from fieldsum.engine.area.readings import locate
+from fieldsum.engine.snapshot import HealthTable, Snapshot
 from fieldsum.protocol.backhaul import Delivery
-from fieldsum.recovery.arrays import Ints, pack_arrays, unpack_arrays
+from fieldsum.recovery.arrays import Ints
 
 _LARGEST = np.iinfo(np.int32).max
 
@@ -32,10 +32,9 @@ class HealthLog:
         heard = heard[self.last_heard_round[heard] < delivery.round]
         self.last_heard_round[heard], self.heard_by[heard] = delivery.round, delivery.base
 
-    def dump(self) -> bytes:
-        heard = {"last_heard_round": self.last_heard_round, "heard_by": self.heard_by}
-        return pack_arrays(heard | self.reports._asdict())
-
-    def load(self, data: bytes) -> None:
-        for name, array in unpack_arrays(data).items():
-            copy_into(getattr(self.reports if name in HealthTable._fields else self, name), array)
+    def start_from(self, snapshot: Snapshot) -> None:
+        """Take over what an earlier log knew, before any delivery. The area may have grown."""
+        ours = self.last_heard_round, self.heard_by, *self.reports
+        theirs = snapshot.last_heard_round, snapshot.heard_by, *snapshot.health
+        for column, known in zip(ours, theirs, strict=True):
+            column[: len(known)] = known[: len(column)]

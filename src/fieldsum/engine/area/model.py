@@ -1,126 +1,156 @@
-"""All that is known of one area, and the snapshot that it gives of any recent round."""
+"""All that the deliveries say of one area, and the snapshot that it gives of any round.
+
+It is a function of the deliveries from `first_round` on, and of the records of a few rounds before.
+So the same code makes a round's first snapshot, takes in late readings, and rebuilds an old day.
+"""
 
 from collections import defaultdict
+from collections.abc import Mapping
+from dataclasses import replace
 from functools import partial
 
 import numpy as np
 
 from fieldsum.engine.area.health import HealthLog
-from fieldsum.engine.area.readings import ReadingLog
+from fieldsum.engine.area.readings import RoundReadings
 from fieldsum.engine.containment import contained
-from fieldsum.engine.packing import pack, unpack
 from fieldsum.engine.snapshot import HealthTable, Snapshot
 from fieldsum.planner.plan import Plan
 from fieldsum.planner.quantiser import WIDEST_SHARE
 from fieldsum.protocol.backhaul import Delivery
-from fieldsum.recovery.arrays import Floats, Ints
-from fieldsum.recovery.field import Field
-from fieldsum.recovery.rebuilding import Probes, rebuild
-from fieldsum.recovery.silence import USUAL_ROUNDS, Silence, Silent
-from fieldsum.site import Site
+from fieldsum.recovery.field import Field, State
+from fieldsum.recovery.rebuilding import (
+    FAILED,
+    PACE_ROUNDS,
+    Intervals,
+    Probes,
+    Trace,
+    rebuild,
+    rounds_needed,
+)
+from fieldsum.recovery.silence import COHORT_ROUNDS, suspects
+from fieldsum.site import Channel
 from fieldsum.site.history import SiteHistory
-from fieldsum.units import DAY_S
 
-SUSPICION_S = 3 * DAY_S
-"""How long the worst case is kept for a silent sensor, unless it is heard or retired first."""
+_USUAL_ROUNDS = range(2 * COHORT_ROUNDS + 1, 200)
+"""The ages of the rounds that show how many sensors are usually silent."""
 
 
 class AreaModel:
-    def __init__(self, sites: SiteHistory, plan: Plan, area: int) -> None:
-        self._sites, self._plan, self._area = sites, plan, area
-        self.warm_up_rounds = int(SUSPICION_S // sites.latest.round_s) + USUAL_ROUNDS
-        """How many earlier rounds a new model needs, to judge each silence as an old one would."""
-        self.sensors = plan.areas[area]
-        self.readings = ReadingLog(sites.latest.channels, self.sensors)
-        self._health = HealthLog(self.sensors)
-        self._silence: dict[int, Silence] = defaultdict(Silence.new)
+    def __init__(
+        self,
+        sites: SiteHistory,
+        plan: Plan,
+        area: int,
+        first_round: int = 0,
+        earlier: Mapping[int, Mapping[str, Field]] | None = None,
+    ) -> None:
+        """`earlier` has the records of those of `rounds_needed(first_round)` that there are."""
+        self.sites, self._plan, self.area, self.first_round = sites, plan, area, first_round
+        self.sensors, self._channels = plan.areas[area], sites.latest.channels
+        self.health = HealthLog(self.sensors)
+        self._readings: dict[int, RoundReadings] = defaultdict(
+            partial(RoundReadings, self._channels, self.sensors)
+        )
+        self._traces = {
+            round_: [_trace_of(fields[channel.name], channel, round_) for channel in self._channels]
+            for round_, fields in (earlier or {}).items()
+        }
+        self._untraced_round = first_round
 
-    def add(self, delivery: Delivery) -> list[tuple[int, Ints]]:
-        """Take in a delivery. Returns channels, each with the places of its new readings."""
-        gained = []
+    def add(self, delivery: Delivery) -> None:
+        """Take in a delivery, unless its base has been revoked for that round."""
+        round_ = delivery.round
+        if round_ < self.first_round or delivery.base in self.sites.at(round_).revoked:
+            return
         for readings in delivery.readings:
-            with contained("checking readings", area=self._area, base=delivery.base):
-                if len(places := self.readings.add(delivery.round, readings)):
-                    gained.append((readings.channel, places))
-        with contained("checking health reports", area=self._area, base=delivery.base):
-            self._health.note(delivery)
-        return gained
+            self._untraced_round = min(self._untraced_round, round_)
+            with contained("checking readings", area=self.area, base=delivery.base):
+                self._readings[round_].add(round_, readings)
+        with contained("checking health reports", area=self.area, base=delivery.base):
+            self.health.note(delivery)
 
-    def pass_over(self, round_: int) -> None:
-        """Learn from a round what later ones need, without the cost of a snapshot."""
-        site = self._sites.at(round_)
-        self._assess_silence(site, self._silent_rounds(site, round_), remember=True)
+    def basis(self, round_: int) -> str:
+        """A round's snapshot must be made again if this has changed."""
+        return f"{self._readings[round_].digest()}.{self.sites.revocation(round_)}"
 
-    def snapshot(self, round_: int, closed_round: dict[int, int], is_first: bool) -> Snapshot:
-        """Rebuild a round's field. Each round's first snapshot must be made in order."""
-        site, health, fields = self._sites.at(round_), self._health, {}
-        ages = self._silent_rounds(site, round_)
-        silent = self._assess_silence(site, ages, remember=is_first)
-        for number, channel in enumerate(site.channels):
-            with contained("rebuilding a field", area=self._area, round=round_, channel=number):
-                fields[channel.name] = self._field(
-                    site, round_, number, silent[number], ages[number]
-                )
+    def snapshot(self, round_: int, base_heard_round: int = -1) -> Snapshot:
+        self._trace_through(round_)
+        rounds = [each for each in (round_, *rounds_needed(round_)) if each in self._traces]
+        fields = {}
+        for number, channel in enumerate(self._channels):
+            with contained("rebuilding a field", area=self.area, round=round_, channel=number):
+                fields[channel.name] = self._field(rounds, number)
         return Snapshot(
-            area=self._area,
+            area=self.area,
             round=round_,
             fields=fields,
-            last_heard_round=health.last_heard_round.copy(),
-            heard_by=health.heard_by.copy(),
-            health=HealthTable._make(column.copy() for column in health.reports),
-            closed_round=dict(closed_round),
+            last_heard_round=self.health.last_heard_round.copy(),
+            heard_by=self.health.heard_by.copy(),
+            health=HealthTable._make(column.copy() for column in self.health.reports),
+            base_heard_round=base_heard_round,
+            basis=self.basis(round_),
+            revocation=self.sites.revocation(round_),
         )
 
-    def _field(self, site: Site, round_: int, number: int, silent: Silent, age: Ints) -> Field:
-        channel, sensors = site.channels[number], self.sensors
+    def _trace_through(self, last: int) -> None:
+        for round_ in range(self._untraced_round, last + 1):
+            known = (each for each in range(round_ - 1, -1, -1) if each in self._traces)
+            earlier = [each for _, each in zip(range(PACE_ROUNDS), known, strict=False)]
+            self._traces[round_] = [
+                Trace.after(
+                    [(each, self._traces[each][number]) for each in earlier],
+                    round_,
+                    self._readings[round_].intervals(number),
+                    channel.surge / channel.step,
+                    self._plan.cell_steps[number],
+                )
+                for number, channel in enumerate(self._channels)
+            ]
+            self._untraced_round = round_ + 1
+
+    def _field(self, rounds: list[int], number: int) -> Field:
+        """Make one channel's records of the first of `rounds`, from the traces of them all."""
+        round_, channel, sensors = rounds[0], self._channels[number], self.sensors
+        site, traces = self.sites.at(round_), {each: self._traces[each][number] for each in rounds}
+        axes = site.x_m, site.y_m, site.elevation_m
         probes = Probes(
             steps=channel.steps,
             cell_steps=self._plan.cell_steps[number],
             cuts=self._plan.cuts[number],
             widest=WIDEST_SHARE * channel.steps,
-            places=self._places(site),
+            places=np.nan_to_num(np.column_stack([axis[sensors] for axis in axes])),
             fitted=site.carries[channel.name][sensors],
             trusted=site.trusted[channel.name][sensors],
             placed_round=site.rounds_of(site.moved_round)[sensors],
         )
+        # A sensor with no such probe stands for the ground that it is on.
+        last_heard = np.max([trace.last_round for trace in self._traces[round_]], axis=0)
+        now = traces[round_]
+        age = now._replace(last_round=np.where(probes.fitted, now.last_round, last_heard)).ages(
+            round_
+        )
+        usual = [traces[each].ages(each) for each in rounds if round_ - each in _USUAL_ROUNDS]
+        is_suspect = suspects(probes.places, age, now.was_moving, probes.trusted, usual)
         surge = channel.surge_within(np.where(age < 0, np.inf, age * site.round_s)) / channel.step
-        earlier = self.readings.rounds_before(round_)
-        intervals = partial(self.readings.intervals, number)
-        field = rebuild(probes, round_, earlier, intervals, silent, surge)
-        return field.rescaled(channel.min + field.mean * channel.step, channel.step)
+        field = rebuild(probes, round_, traces, is_suspect, surge)
+        points = {name: getattr(field, name) for name in ("value", "lower", "upper", "last")}
+        sizes = {name: getattr(field, name) for name in ("sigma", "shared", "bias")}
+        digits = 8 - int(np.floor(np.log10(channel.step)))
+        return replace(
+            field,
+            **{
+                name: (channel.min + each * channel.step).round(digits)
+                for name, each in points.items()
+            },
+            **{name: each * channel.step for name, each in sizes.items()},
+        )
 
-    def _silent_rounds(self, site: Site, round_: int) -> Ints:
-        """Find how long ago each probe was last heard, by channel. -1 if never, or not trusted."""
-        ages = np.full((len(site.channels), len(self.sensors)), -1)
-        for number, channel in enumerate(site.channels):
-            trusted = site.trusted[channel.name][self.sensors]
-            last = self.readings.last_heard(round_, number, trusted)
-            ages[number] = np.where(trusted & (last >= 0), round_ - last, -1)
-        return ages
 
-    def _assess_silence(self, site: Site, ages: Ints, remember: bool) -> list[Silent]:
-        """Judge each channel. A sensor with no such probe stands for the ground that it is on."""
-        fresh = np.where(ages * site.round_s <= SUSPICION_S, ages, 0).clip(0)
-        places, silent = self._places(site), []
-        for number, channel in enumerate(site.channels):
-            has_probe = site.trusted[channel.name][self.sensors]
-            age = np.where(has_probe, fresh[number], fresh.max(axis=0))
-            # If the test fails, every silent sensor is a suspect.
-            silent.append(Silent(*[1.0 * (has_probe & (age > 0))] * 2))
-            with contained("judging silence", area=self._area, channel=number):
-                silent[-1] = self._silence[number].assess(places, age, has_probe, remember)
-        return silent
-
-    def _places(self, site: Site) -> Floats:
-        axes = site.x_m, site.y_m, site.elevation_m
-        return np.nan_to_num(np.column_stack([axis[self.sensors] for axis in axes]))
-
-    def dump(self) -> bytes:
-        silences = [silence.dump() for silence in self._silence.values()]
-        return pack(list(self._silence), [self.readings.dump(), self._health.dump(), *silences])
-
-    def load(self, data: bytes) -> None:
-        channels, (readings, health, *silences) = unpack(data)
-        self.readings.load(readings)
-        self._health.load(health)
-        self._silence.update(zip(channels, map(Silence.load, silences), strict=True))
+def _trace_of(field: Field, channel: Channel, round_: int) -> Trace:
+    ends = np.where(field.heard, [field.lower, field.upper], channel.min)
+    low, high = np.round((ends - channel.min) / channel.step).astype(np.int32)
+    width = np.select([field.heard, field.state == State.FAILED], [high - low + 1, FAILED])
+    last_round = np.where(field.age < 0, -1, round_ - field.age)
+    last = (np.where(field.heard, field.value, field.last) - channel.min) / channel.step
+    return Trace(Intervals(low, width, np.zeros(len(low), bool)), last_round, last, field.moving)

@@ -1,132 +1,73 @@
-"""One area's readings: at most one for each round, channel and sensor, checked as it comes in."""
+"""One area's readings of one round: one for each channel and sensor, checked as it comes in."""
 
-import zlib
+import hashlib
 from collections.abc import Sequence
-from dataclasses import dataclass, field
 
 import numpy as np
 import structlog
-from numpy.typing import NDArray
 
-from fieldsum.engine.packing import pack, unpack
 from fieldsum.protocol.backhaul import Readings
-from fieldsum.recovery.arrays import Flags, Ints, pack_arrays, unpack_arrays
-from fieldsum.recovery.prediction import is_anchor
+from fieldsum.recovery.arrays import Flags, Ints
 from fieldsum.recovery.rebuilding import FAILED, UNHEARD, Intervals
 from fieldsum.site import Channel
 
-LONGEST_MEMORY_ROUNDS = 4_096
-"""A sensor that has been silent for longer is predicted as if it had never been heard."""
+_LARGEST = np.iinfo(np.int32).max - 1
 
 log = structlog.get_logger()
 
 
-@dataclass(eq=False)
 class RoundReadings:
-    """Arrays by channel and sensor, in steps. Intervals are clipped to the channel's range."""
+    """The result is the same in whatever order, and however often, the readings are added."""
 
-    low: NDArray[np.uint32]
-    width: NDArray[np.int32]
-    """How many readings the interval allows, or `UNHEARD` or `FAILED`."""
-    packed: bytes = field(default=b"", repr=False)
-    """Kept, since every checkpoint needs it."""
-
-    def dump(self) -> bytes:
-        if not self.packed:
-            self.packed = zlib.compress(pack_arrays({"low": self.low, "width": self.width}), 1)
-        return self.packed
-
-
-class ReadingLog:
     def __init__(self, channels: Sequence[Channel], sensors: Ints) -> None:
         self._channels, self._sensors = channels, sensors
-        self._shape = len(channels), len(sensors)
-        self._rounds: dict[int, RoundReadings] = {}
-        self._last_round = np.full(self._shape, -1, np.int32)
-        """Of those that have been forgotten, the last in which each probe was heard."""
+        shape = len(channels), len(sensors)
+        self._least = np.full((2, *shape), _LARGEST, np.int32)
+        self._most = np.full((2, *shape), -1, np.int32)
+        """Of the low ends that have been given, and of the high ends."""
+        self._has_failed = np.zeros(shape, bool)
 
-    def add(self, round_: int, readings: Readings) -> Ints:
-        """Keep what is sound and new, and return the places of those sensors.
-
-        A second reading replaces the first only if it lies strictly inside it.
-        """
+    def add(self, round_: int, readings: Readings) -> None:
+        """Keep what is sound. Intervals are clipped to the channel's range."""
         channel = readings.channel
         ids, low, high = np.array(readings[1:4], np.int64)
         if not 0 <= channel < len(self._channels):
             log.warning("dropped the readings of an unknown channel", round=round_, channel=channel)
-            return np.zeros(0, np.int64)
-        low, high = low.clip(0), high.clip(max=self._channels[channel].steps)
+            return
+        ends = np.array([low.clip(0), high.clip(max=min(self._channels[channel].steps, _LARGEST))])
         place, is_sound = locate(self._sensors, ids)
-        is_sound &= (low <= high) & (high - low < np.iinfo(np.int32).max)
+        is_sound &= ends[0] <= ends[1]
         is_sound &= np.bincount(place[is_sound], minlength=len(self._sensors) + 1)[place] == 1
         if not is_sound.all():
             log.warning(
                 "dropped unsound readings", round=round_, sensors=ids[~is_sound][:5].tolist()
             )
-        place, low, high = place[is_sound], low[is_sound], high[is_sound]
-        kept = self._rounds[round_] = self.get(round_)
-        start, width = kept.low[channel, place].astype(np.int64), kept.width[channel, place]
-        is_inside = (start <= low) & (high < start + width) & (high - low + 1 < width)
-        is_new = (width <= 0) | is_inside
-        kept.low[channel, place[is_new]] = low[is_new]
-        kept.width[channel, place[is_new]] = (high - low + 1)[is_new]
-        failed, is_known = locate(self._sensors, np.array(readings.failed, np.int64))
-        failed = failed[is_known][kept.width[channel, failed[is_known]] == UNHEARD]
-        kept.width[channel, failed] = FAILED
-        kept.packed = b""
-        return np.concatenate([place[is_new], failed])
+        place, ends = place[is_sound], ends[:, is_sound]
+        self._least[:, channel, place] = np.minimum(self._least[:, channel, place], ends)
+        self._most[:, channel, place] = np.maximum(self._most[:, channel, place], ends)
+        if readings.failed:
+            failed, is_known = locate(self._sensors, np.array(readings.failed, np.int64))
+            self._has_failed[channel, failed[is_known]] = True
 
-    def get(self, round_: int) -> RoundReadings:
-        if round_ in self._rounds:
-            return self._rounds[round_]
-        return RoundReadings(np.zeros(self._shape, np.uint32), np.zeros(self._shape, np.int32))
+    def intervals(self, channel: int) -> Intervals:
+        """Give each sensor what all its intervals share, or if that is nothing, what they span."""
+        least, most = self._least[:, channel], self._most[:, channel]
+        is_disputed, is_given = most[0] > least[1], most[0] >= 0
+        low, high = np.where(is_disputed, [least[0], most[1]], [most[0], least[1]]) * is_given
+        otherwise = np.where(self._has_failed[channel], FAILED, UNHEARD).astype(np.int32)
+        return Intervals(low, np.where(is_given, high - low + 1, otherwise), is_disputed)
 
-    def intervals(self, channel: int, round_: int) -> Intervals:
-        kept = self.get(round_)
-        return Intervals(kept.low[channel].astype(np.int64), kept.width[channel])
-
-    def rounds_before(self, round_: int) -> list[int]:
-        """The rounds that are kept, the latest first."""
-        return sorted((kept for kept in self._rounds if kept < round_), reverse=True)
-
-    def last_heard(self, round_: int, channel: int, wanted: Flags) -> Ints:
-        """Find the last round, up to this one, in which each `wanted` probe was heard, or -1."""
-        last: Ints = self._last_round[channel].copy()
-        unfound = np.flatnonzero(wanted)
-        for earlier in self.rounds_before(round_ + 1):
-            is_heard = self._rounds[earlier].width[channel, unfound] != UNHEARD
-            last[unfound[is_heard]] = np.maximum(last[unfound[is_heard]], earlier)
-            if not len(unfound := unfound[~is_heard]):
-                break
-        return last
-
-    def forget_before(self, round_: int) -> None:
-        """Keep of the earlier rounds only those that a prediction may start from."""
-        for old in self.rounds_before(round_):
-            if not is_anchor(old, round_) or round_ - old > LONGEST_MEMORY_ROUNDS:
-                is_heard = self._rounds.pop(old).width != UNHEARD
-                self._last_round[is_heard] = np.maximum(self._last_round[is_heard], old)
-
-    def dump(self) -> bytes:
-        parts = [kept.dump() for kept in self._rounds.values()]
-        return pack(list(self._rounds), [pack_arrays({"last": self._last_round}), *parts])
-
-    def load(self, data: bytes) -> None:
-        """The site may since have gained sensors and channels."""
-        rounds, (last, *parts) = unpack(data)
-        copy_into(self._last_round, unpack_arrays(last)["last"])
-        for round_, part in zip(rounds, parts, strict=True):
-            kept = self._rounds[round_] = self.get(round_)
-            for name, array in unpack_arrays(zlib.decompress(part)).items():
-                copy_into(getattr(kept, name), array)
-            kept.packed = part
+    def digest(self) -> str:
+        """Sum up the intervals. Sensors and channels that gave nothing make no difference."""
+        digest = hashlib.blake2b(digest_size=8)
+        for channel in range(len(self._channels)):
+            given = np.flatnonzero((intervals := self.intervals(channel)).width)
+            rows = [0 * given + channel, given, *np.array(intervals)[:, given]]
+            digest.update(np.array(rows).tobytes())
+        return digest.hexdigest()
 
 
 def locate(sensors: Ints, ids: Ints) -> tuple[Ints, Flags]:
     """Find the place of each id in an ascending list, and whether it is there at all."""
     place = np.searchsorted(sensors, ids)
     return place, np.append(sensors, -1)[place] == np.where(ids < 0, -2, ids)
-
-
-def copy_into(array: NDArray[np.generic], smaller: NDArray[np.generic]) -> None:
-    array[tuple(map(slice, smaller.shape))] = smaller

@@ -5,8 +5,8 @@ disk reads the store's list first, and fetches whatever it lacks before it answe
 """
 
 import asyncio
-from collections import OrderedDict, defaultdict
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections import OrderedDict
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from contextlib import aclosing, suppress
 from dataclasses import replace
 from pathlib import Path
@@ -14,10 +14,22 @@ from pathlib import Path
 import numpy as np
 
 from fieldsum.disk import replace_file
-from fieldsum.engine.history.answers import answer_of
-from fieldsum.engine.history.columns import columns_of, rounds_a_day
-from fieldsum.engine.history.selection import Readings, Selection, TooMuchError, select
+from fieldsum.engine.answers.columns import Fields, columns_of, joined, read_records
+from fieldsum.engine.answers.plain import answer_plain, region_of
+from fieldsum.engine.answers.selection import (
+    Readings,
+    Selection,
+    TooMuchError,
+    members_of,
+    select,
+    stretches,
+)
+from fieldsum.engine.answers.tables import answer_of
+from fieldsum.engine.live.archive import round_of, snapshot_key
+from fieldsum.engine.snapshot import Snapshot
 from fieldsum.errors import FieldsumError
+from fieldsum.planner import plan as planned
+from fieldsum.planner.install import current_plan
 from fieldsum.query.members import Ids
 from fieldsum.query.model import Answer, Query
 from fieldsum.query.tables import duck
@@ -26,14 +38,13 @@ from fieldsum.site.history import SiteHistory
 from fieldsum.store import Store
 from fieldsum.store.history import digest_of
 from fieldsum.store.link import insist
-
-Areas = Callable[[], Mapping[int, Ids]]
-"""Gives each area's sensors, as they now are."""
+from fieldsum.store.streams import ROUNDS_A_SUBJECT as DAY
 
 MOST_READINGS = 2_000_000_000
 """In one question: about six years of the delta."""
-MOST_UNSEALED_READINGS = 30_000_000
+MOST_UNSEALED_READINGS = 10_000_000
 LONGEST_S = 60.0
+_SMALL_READINGS = 200_000
 _CACHED_BYTES = 64_000_000
 _FETCHES_AT_ONCE = 4
 _SNAPSHOTS_AT_ONCE = 200
@@ -41,83 +52,132 @@ _PREFETCH_S = 30.0
 
 
 class History:
-    def __init__(self, store: Store, folder: Path, areas: Areas) -> None:
-        self._store, self._folder, self.areas = store, folder, areas
+    """Its callers see to it that the store's list of files is as fresh as they need."""
+
+    def __init__(self, store: Store, folder: Path, plan: planned.Plan) -> None:
+        self._store, self._folder, self._plan, self._plan_version = store, folder, plan, 0
         self._snapshots: OrderedDict[str, tuple[int, bytes]] = OrderedDict()
         self._cached_bytes = 0
-        self.is_following = asyncio.Event()
+        self._following = 0
         self._checked: set[str] = set()
         self._locks = [asyncio.Lock() for _ in range(_FETCHES_AT_ONCE)]
         self._first_round: int | None = None
 
-    async def follow(self, on_snapshot: Callable[[int, int], None] | None = None) -> None:
-        """Keep the cache of snapshots current, for ever, and tell of each one's area and round."""
-        after = await insist(self._store.fields.barrier)
-        self.is_following.set()
-        async with aclosing(self._store.fields.follow("*.*", after)) as entries:
-            async for key, version, value in entries:
-                self._keep(key, version, value)
-                if on_snapshot:
-                    on_snapshot(*map(int, key.split(".")))
+    def plan(self) -> planned.Plan:
+        """It covers every node of the site as the store last gave it."""
+        if self._plan_version != (sites := self._store.site.known).version:
+            self._plan, self._plan_version = current_plan(self._plan, sites), sites.version
+        return self._plan
+
+    def areas(self) -> Mapping[int, Ids]:
+        return self.plan().areas
+
+    async def follow(
+        self, after: int | None = None, on_snapshot: Callable[[int, int, int], None] | None = None
+    ) -> None:
+        """Keep the cache of snapshots current, and tell of each one's cursor, area and round."""
+        after = await insist(self._store.fields.barrier) if after is None else after
+        self._following += 1
+        try:
+            async with aclosing(self._store.fields.follow("*.*.*", after)) as entries:
+                async for key, version, value in entries:
+                    self._keep(key, version, value)
+                    if on_snapshot:
+                        on_snapshot(version, int(key.partition(".")[0]), round_of(key))
+        finally:
+            self._following -= 1
+            self._snapshots, self._cached_bytes = OrderedDict(), 0
 
     async def prefetch(self) -> None:
         """Keep every day's files on this disk, newest first, so that no question waits for one."""
         while True:
             with suppress(FieldsumError):
                 await self._store.history.catch_up()
-                for day, files in sorted(self._store.history.days.items(), reverse=True):
-                    for area in files:
+                for area, files in list(self._store.history.files.items()):
+                    for day in sorted(files, reverse=True):
                         await self._file(day, area)
                 await asyncio.to_thread(self._remove_superseded)
             await asyncio.sleep(_PREFETCH_S)
 
-    async def first_round(self) -> int | None:
-        """The first round that the engine ever stored, or None if it has stored none."""
-        if self._store.history.first_round is None and self._first_round is None:
-            keys = await self._store.fields.keys(f"{min(self.areas())}.*")
-            self._first_round = min((int(key.split(".")[1]) for key in keys), default=None)
-        listed = self._store.history.first_round
-        return self._first_round if listed is None else listed
-
     async def snapshots(self, area: int, rounds: Iterable[int]) -> dict[int, bytes]:
         """Those that the store has, encoded."""
-        keys = {f"{area}.{round_}": round_ for round_ in rounds}
+        keys = {snapshot_key(area, round_): round_ for round_ in rounds}
         found = {r: self._snapshots[key][1] for key, r in keys.items() if key in self._snapshots}
         missing = [key for key, round_ in keys.items() if round_ not in found]
         for start in range(0, len(missing), _SNAPSHOTS_AT_ONCE):
-            may_keep = (
-                self.is_following.is_set()
-            )  # Or a revision could come between, and be missed.
+            cache = self._snapshots if self._following else None  # Or a newer one could be missed.
             entries = await self._store.fields.get_many(missing[start : start + _SNAPSHOTS_AT_ONCE])
             for key, version, value in entries.values():
                 found[keys[key]] = value
-                if may_keep:
+                if cache is self._snapshots:
                     self._keep(key, version, value)
         return found
 
-    def forget_snapshots(self, areas: Iterable[int], rounds: Sequence[int]) -> None:
-        """Have these read afresh, by a caller that has just replaced them and cannot wait."""
-        for key in (f"{area}.{round_}" for area in areas for round_ in rounds):
-            self._cached_bytes -= len(self._snapshots.pop(key, (0, b""))[1])
+    async def sealed_records(self, area: int, rounds: Sequence[int]) -> dict[int, Fields]:
+        """Read those of these rounds that are in files."""
+        days = {round_ // DAY for round_ in rounds} & self._store.history.files[area].keys()
+        if not (paths := await asyncio.gather(*(self._file(day, area) for day in days))):
+            return {}
+        channels = list(self._store.site.known.latest.carries)
+        return await asyncio.to_thread(read_records, paths, channels, self.areas()[area], rounds)
 
-    async def answer(
-        self, sites: SiteHistory, query: Query, plan: Plan, now_s: float, most_rows: int
-    ) -> Answer:
-        """Revision 1, for the last round of the plan's period."""
+    async def records(self, sites: SiteHistory, round_: int) -> dict[int, Fields]:
+        """Read one round's, by area. An area that has none is left out."""
+
+        async def of_area(area: int) -> Fields | None:
+            if self._is_sealed(sites, area, round_ // DAY):
+                return (await self.sealed_records(area, [round_])).get(round_)
+            data = (await self.snapshots(area, [round_])).get(round_)
+            return Snapshot.decode(data).fields if data and _is_current(sites, data) else None
+
+        found = await asyncio.gather(*map(of_area, areas := list(self.areas())))
+        return {area: fields for area, fields in zip(areas, found, strict=True) if fields}
+
+    async def plain(
+        self, sites: SiteHistory, queries: Sequence[Query], rounds: range
+    ) -> tuple[list[Answer], bool]:
+        """Give revision 1 of each query in each round, and say whether no record was missing."""
+
+        def find_members() -> list[Ids]:
+            firsts = [each[0] for _, each in stretches(sites, rounds[0], rounds[-1])]
+            return [region_of(sites, query, first).ids for first in firsts for query in queries]
+
+        channels = {query.channel for query in queries}
+        regions = await asyncio.to_thread(find_members)
+        readings = await self._readings(sites, regions, channels, np.array(rounds))
+        answers = await asyncio.to_thread(answer_plain, sites, queries, rounds, readings, 0.0)
+        return answers, readings.is_whole
+
+    async def table(
+        self, sites: SiteHistory, query: Query, plan: Plan, most_rows: int
+    ) -> tuple[Answer, bool]:
+        """The same for a table, in the last round of its period."""
         selection = await self._select(sites, plan, query.confidence, most_rows)
-        return await asyncio.to_thread(answer_of, sites, query, selection, now_s)
+        answer = await asyncio.to_thread(answer_of, sites, query, selection, 0.0)
+        return answer, selection.readings.is_whole
 
     async def _select(
         self, sites: SiteHistory, plan: Plan, confidence: float, most_rows: int
     ) -> Selection:
         inner = [await self._select(sites, each, confidence, 1) for each in plan.subqueries]
-        await self._store.history.catch_up()
-        first_round = await self.first_round()
-        plan = _within_history(plan, first_round or 0)
-        readings = await self._readings(sites, plan, first_round)
-        connection = duck.connect()
+        plan = _within_history(plan, (begins := await self._begins()) or 0)
+        lags = {0, *(reading.lag for reading in plan.sources.readings)}
+        if (size := len(plan.region) * len(plan.rounds)) > MOST_READINGS:
+            raise TooMuchError(f"this is over {MOST_READINGS:,} readings")
+        rounds = np.unique(np.concatenate([np.array(plan.rounds, int) - lag for lag in lags]))
+        members = await asyncio.to_thread(members_of, sites, plan, confidence)
+        regions = [members["sensor"]] * plan.reads_history
+        readings = await self._readings(sites, regions, plan.channels, rounds[rounds >= 0])
+        connection = duck.connect(is_large=size > _SMALL_READINGS)
         work = asyncio.to_thread(
-            select, connection, sites, plan, readings, inner, confidence, most_rows
+            select,
+            connection,
+            sites,
+            plan,
+            members,
+            readings._replace(begins=begins),
+            inner,
+            most_rows,
         )
         try:
             async with asyncio.timeout(LONGEST_S):
@@ -128,41 +188,57 @@ class History:
             with suppress(duck.Error):  # It is closed, unless the asker has gone.
                 connection.interrupt()
 
-    async def _readings(self, sites: SiteHistory, plan: Plan, first_round: int | None) -> Readings:
-        site, listed = sites.latest, self._store.history.days
-        channels = [site.channel(name) for name in plan.channels]
-        readings = Readings([], [columns_of(channels, plan.region, plan.region[:0], [], {})])
-        if not plan.reads_history:
-            return readings
-        if len(plan.region) * len(plan.rounds) > MOST_READINGS:
-            raise TooMuchError(f"this is over {MOST_READINGS:,} readings")
-        lags = {0, *(reading.lag for reading in plan.sources.readings)}
-        rounds = np.unique(np.concatenate([np.array(plan.rounds, int) - lag for lag in lags]))
-        rounds = rounds[rounds >= 0]
-        days = rounds // rounds_a_day(site)
-        is_sealed = np.isin(days, list(listed))
-        unsealed: list[int] = rounds[~is_sealed].tolist()
-        if len(plan.region) * len(unsealed) > MOST_UNSEALED_READINGS:
+    async def _begins(self) -> int | None:
+        """Find the first round that has records, or None if none has."""
+        if self._first_round is None:
+            keys = await self._store.fields.keys(f"{min(self.areas())}.*.*")
+            self._first_round = min(map(round_of, keys), default=None)
+        sealed = [
+            each[min(each)].first_round for each in self._store.history.files.values() if each
+        ]
+        return min(sealed, default=self._first_round)
+
+    async def _readings(
+        self, sites: SiteHistory, regions: Sequence[Ids], channels: Collection[str], rounds: Ids
+    ) -> Readings:
+        is_wanted, nobody = np.zeros(len(self.plan().area_of), bool), np.zeros(0, np.int64)
+        for ids in regions:
+            is_wanted[ids] = True
+        places = {area: np.flatnonzero(is_wanted[ids]) for area, ids in self.areas().items()}
+        unsealed, sealed, days = {}, list[tuple[int, int]](), np.unique(rounds // DAY).tolist()
+        for area in (area for area, some in places.items() if len(some)):
+            sound = [day for day in days if self._is_sealed(sites, area, day)]
+            sealed += ((day, area) for day in sound)
+            unsealed[area] = rounds[~np.isin(rounds // DAY, sound)].tolist()
+        if (
+            sum(len(places[area]) * len(some) for area, some in unsealed.items())
+            > MOST_UNSEALED_READINGS
+        ):
             raise TooMuchError(f"this is over {MOST_UNSEALED_READINGS:,} readings of the last day")
-        is_wanted = np.zeros(site.sensor_count, bool)
-        is_wanted[plan.region] = True
-        areas: dict[bool, int] = defaultdict(int)
-        for area, sensors in self.areas().items():
-            if not len(places := np.flatnonzero(is_wanted[sensors])):
-                continue
-            sealed = [day for day in np.unique(days[is_sealed]).tolist() if area in listed[day]]
-            readings.files.extend(await asyncio.gather(*(self._file(d, area) for d in sealed)))
-            found = await self.snapshots(area, unsealed)
-            readings.recent.append(
-                await asyncio.to_thread(columns_of, channels, sensors, places, unsealed, found)
-            )
-            areas[plan.period.last in found or plan.period.last not in unsealed] += 1
-        solved = areas[True]
-        return readings._replace(areas=solved + areas[False], solved=solved, begins=first_round)
+        paths = await asyncio.gather(*(self._file(*each) for each in sealed))
+        stored = await asyncio.gather(*(self.snapshots(*each) for each in unsealed.items()))
+        sensors = self.areas()
+
+        def gather() -> Readings:
+            parts, solved, is_whole = [columns_of(channels, nobody, nobody, [], [])], 0, True
+            for (area, some), found in zip(unsealed.items(), stored, strict=True):
+                # A day of snapshots is decoded one at a time, since together they are large.
+                sound = {r for r, data in found.items() if _is_current(sites, data)}
+                records = (Snapshot.decode(found[r]).fields if r in sound else {} for r in some)
+                parts.append(columns_of(channels, sensors[area], places[area], some, records))
+                solved += not some or rounds[-1] in sound or rounds[-1] != some[-1]
+                is_whole &= len(sound) == len(some)
+            return Readings(paths, joined(parts), len(unsealed), solved, is_whole=is_whole)
+
+        return await asyncio.to_thread(gather)
+
+    def _is_sealed(self, sites: SiteHistory, area: int, day: int) -> bool:
+        file = self._store.history.files[area].get(day)
+        return file is not None and file.revocation >= sites.revocation((day + 1) * DAY - 1)
 
     async def _file(self, day: int, area: int) -> Path:
         """The path of a sound copy on this disk."""
-        digest = self._store.history.days[day][area].digest
+        digest = self._store.history.files[area][day].digest
         path = self._folder / f"{day:05}-{area}-{digest}.parquet"
         if digest in self._checked and path.exists():
             return path
@@ -175,8 +251,8 @@ class History:
 
     def _remove_superseded(self) -> None:
         """Leave one file for each day and area, so that other tools can read the whole folder."""
-        days = list(self._store.history.days.values())
-        current = {file.digest for files in days for file in files.values()}
+        areas = list(self._store.history.files.values())
+        current = {file.digest for files in areas for file in list(files.values())}
         for path in self._folder.glob("*.parquet"):
             if path.stem.rpartition("-")[2] not in current:
                 with suppress(OSError):
@@ -188,6 +264,12 @@ class History:
         self._cached_bytes += len(newer[1]) - len(kept[1])
         while self._cached_bytes > _CACHED_BYTES:
             self._cached_bytes -= len(self._snapshots.popitem(last=False)[1][1])
+
+
+def _is_current(sites: SiteHistory, snapshot: bytes) -> bool:
+    """Records from before a base was revoked count as missing."""
+    head = Snapshot.head(snapshot)
+    return bool(head["revocation"] >= sites.revocation(head["round"]))
 
 
 def _within_history(plan: Plan, first_round: int) -> Plan:

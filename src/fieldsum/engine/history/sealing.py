@@ -1,78 +1,111 @@
-"""Writes each day's snapshots to the store as Parquet files, before the snapshots expire."""
+"""Writes each day's records of one area to the store as a Parquet file, from the deliveries alone.
+
+A file names the cursor of the deliveries that it was made from. So whether a day needs writing
+follows from the store at any age, whatever has been late, lost or imported.
+"""
 
 import asyncio
+from collections.abc import Iterable
 
 import numpy as np
 
-from fieldsum.engine.history.columns import columns_of, count_heard, rounds_a_day, to_parquet
+from fieldsum.clock import Clock
+from fieldsum.engine.answers.columns import columns_of, to_parquet
+from fieldsum.engine.area.model import AreaModel
 from fieldsum.engine.history.reader import History
-from fieldsum.engine.live.archive import newest_rounds
+from fieldsum.engine.snapshot import Snapshot
+from fieldsum.planner.plan import Plan
+from fieldsum.recovery.rebuilding import rounds_needed
+from fieldsum.site.history import SiteHistory
 from fieldsum.store import Store
-from fieldsum.store.history import DayFile
+from fieldsum.store.backhaul import Delivered
+from fieldsum.store.history import DayFile, Listing
+from fieldsum.store.streams import ROUNDS_A_SUBJECT as DAY
+from fieldsum.units import DAY_S
 
 SETTLING_ROUNDS = 12
 """How long after its end a day is sealed. By then only a base's backlog can add to it."""
-_LEAST_GAIN = 0.001
-"""The store keeps every file for good, so a day is not written again for fewer new readings."""
-_DAYS_THAT_MAY_CHANGE = 2
+_MOST_OPEN_DAYS = 3
+"""Earlier days that have no file are left to `seal`, and the present does not wait for them."""
 
 
 class Sealer:
-    def __init__(self, store: Store, history: History) -> None:
-        self._store, self._history = store, history
-        self._day_rounds = rounds_a_day(store.site.known.installed)
-        self._changes: dict[int, int] = {}
-        """The sealed days whose snapshots have changed, and how many times."""
-        self._has_looked_back = False
+    def __init__(
+        self, store: Store, clock: Clock, history: History, area: int, kept_days: float
+    ) -> None:
+        """A sealed day's snapshots are kept for `kept_days`, for what they say of the network."""
+        self._store, self._clock, self._history, self._area = store, clock, history, area
+        self._round_s = store.site.known.installed.round_s
+        self._kept_days = int(kept_days * DAY_S / (DAY * self._round_s)) + 1
+        self._delivered: dict[int, int] = {}
+        """By day: a cursor at or past its last delivery."""
 
-    def note_snapshot(self, round_: int) -> None:
-        day = round_ // self._day_rounds
-        self._changes[day] = self._changes.get(day, 0) + 1
+    def note(self, days: Iterable[tuple[int, int]]) -> None:
+        """Learn of deliveries, each by its day and cursor."""
+        for day, cursor in days:
+            self._delivered[day] = max(cursor, self._delivered.get(day, 0))
 
-    def is_current(self, round_: int) -> bool:
-        """Whether a question about this round would see its latest snapshots."""
-        day = round_ // self._day_rounds
-        return day not in self._store.history.days or day not in self._changes
+    def now_round(self) -> int:
+        return int(self._clock.now_s() // self._round_s)
 
-    async def work(self) -> None:
-        """Seal every day that is due, and write again those that have gained readings."""
-        listed = self._store.history
-        await listed.catch_up()
-        if (first_round := await self._history.first_round()) is None:
-            return
-        if not self._has_looked_back:  # Snapshots may have changed while no worker was watching.
-            self._changes |= dict.fromkeys(sorted(listed.days)[-_DAYS_THAT_MAY_CHANGE:], 1)
-            self._has_looked_back = True
-        # By the engine's progress and not by the clock, since it may be catching up.
-        newest = (await newest_rounds(self._store, self._history.areas())).values()
-        reached = max(min(newest, default=0), max(newest, default=0) - self._day_rounds)
-        first_day = max(listed.days, default=first_round // self._day_rounds - 1) + 1
-        due = range(first_day, (reached - SETTLING_ROUNDS) // self._day_rounds)
-        for day in sorted({*due, *(self._changes.keys() & listed.days.keys())}):
-            changes = self._changes.get(day)
-            await self.seal(day, first_round)
-            if self._changes.get(day) == changes:
-                self._changes.pop(day, None)
+    def first_open_day(self) -> int:
+        """Find the day from which the records are to be kept as snapshots."""
+        files, unsettled = self._store.history.files[self._area], self._first_unsettled_day()
+        first = max(files) + 1 if files else min([unsettled, *self._delivered])
+        return max(first, unsettled - _MOST_OPEN_DAYS)
 
-    async def reseal(self, day: int, earliest_round: int) -> None:
-        """Write again a day that `work` has passed or would never reach, for any gain at all."""
-        await self._store.history.catch_up()
-        if (first_round := await self._history.first_round()) is None:
-            first_round = earliest_round
-        if day <= max(self._store.history.days, default=first_round // self._day_rounds - 1):
-            await self.seal(day, min(first_round, earliest_round), least_gain=0)
+    def due(self) -> list[int]:
+        """List the days that are over, and whose file is missing or out of date."""
+        files, sites = self._store.history.files[self._area], self._store.site.known
+        return [
+            day
+            for day in range(
+                min([*self._delivered, *files], default=2**62), self._first_unsettled_day()
+            )
+            if day not in files
+            or files[day].cursor < self._delivered.get(day, 0)
+            or files[day].revocation < sites.revocation((day + 1) * DAY - 1)
+        ]
 
-    async def seal(self, day: int, first_round: int, least_gain: float = _LEAST_GAIN) -> None:
-        listed, channels = self._store.history, self._store.site.known.latest.channels
-        rounds = range(day * self._day_rounds, (day + 1) * self._day_rounds)
-        files = {}
-        for area, sensors in self._history.areas().items():
-            found = await self._history.snapshots(area, rounds)
-            places = np.arange(len(sensors))
-            columns = await asyncio.to_thread(columns_of, channels, sensors, places, rounds, found)
-            before, heard = listed.days.get(day, {}).get(area), count_heard(columns)
-            if before is None or heard > before.heard * (1 + least_gain):
-                content = await asyncio.to_thread(to_parquet, columns)
-                files[area] = DayFile(await listed.add_file(content), heard)
-        if files:
-            await listed.list_day(day, files, first_round)
+    async def inputs(
+        self, sites: SiteHistory, plan: Plan, rounds: range
+    ) -> tuple[AreaModel, Delivered]:
+        """Read all that these rounds rest on: a model of what came before, and the deliveries."""
+        area, first = self._area, rounds[0]
+        cursor = await self._store.deliveries.barrier()
+        earlier, deliveries = await asyncio.gather(
+            self._history.sealed_records(area, rounds_needed(first)),
+            self._store.deliveries.between(area, first, rounds[-1], self.now_round),
+        )
+        return AreaModel(sites, plan, area, first, earlier), Delivered(cursor, deliveries)
+
+    async def seal(self, sites: SiteHistory, plan: Plan, day: int) -> None:
+        listed, area, rounds = self._store.history, self._area, range(day * DAY, (day + 1) * DAY)
+        model, (cursor, deliveries) = await self.inputs(sites, plan, rounds)
+
+        def write() -> tuple[bytes, list[str]]:
+            for delivery in deliveries:
+                model.add(delivery)
+            records, places = (
+                (model.snapshot(r).fields for r in rounds),
+                np.arange(len(model.sensors)),
+            )
+            columns = columns_of(sites.latest.carries, model.sensors, places, rounds, records)
+            return to_parquet(columns), [model.basis(round_) for round_ in rounds]
+
+        content, bases = await asyncio.to_thread(write)
+        # What answers have seen of a day that had no file is its snapshots.
+        seen = {} if day in listed.files[area] else await self._history.snapshots(area, rounds)
+        changed = [
+            round_
+            for round_, basis in zip(rounds, bases, strict=True)
+            if round_ not in seen or Snapshot.head(seen[round_])["basis"] != basis
+        ]
+        begins = min((delivery.round for delivery in deliveries), default=rounds[-1])
+        file = DayFile(await listed.add_file(content), cursor, sites.revocation(rounds[-1]), begins)
+        await listed.list_day(Listing(area, day, file, changed[:1] + changed[-1:]))
+        if day >= self._kept_days:
+            await self._store.fields.discard(f"{area}.{day - self._kept_days}.*")
+
+    def _first_unsettled_day(self) -> int:
+        return max(self.now_round() - SETTLING_ROUNDS, 0) // DAY

@@ -1,8 +1,7 @@
 """The engine on a real store.
 
-worker          the process; the `crew` decides which areas are its own
-runner          drives one area's engine, on the thread that the `desk` holds
-write_behind    its writes that no answer waits for
-archive         keeps snapshots
-history         answers questions about the past
+worker      the process; the `crew` decides which areas are its own
+recorder    keeps one area's snapshots up to date with its deliveries
+publisher   keeps the standing answers up to date with the records
+archive     where the snapshots are, and how far each area has got
 """

@@ -28,7 +28,7 @@ class Grid:
 
     def label(self, seed: int) -> str:
         """Return, as text, all that gives this channel's symbols their meaning."""
-        return ",".join([str(number) for number in (seed, self.steps) + self.cuts])
+        return str(seed) + "," + str(self.steps) + "".join(["," + str(cut) for cut in self.cuts])
 
     def width(self, coarsening: int, is_exact: bool) -> int:
         """Return the width in steps of one sensor's cells."""

@@ -1,16 +1,35 @@
 """Aggregates of intervals, over the rows that meet a condition.
 
 The condition may itself rest on readings. Then some rows surely count and others only possibly,
-and each bound below holds whichever of those others do.
+and each bound below holds whichever of those others do. Sums, means and counts are then narrowed
+by what is known of the errors: docs/why-the-bounds-hold.md has the equations.
 """
 
 from collections.abc import Callable
 from dataclasses import replace
 
-from fieldsum.query.tables.intervals import INFINITY, TRUE, Depends, Term, Type, derived
+from fieldsum.query.tables.intervals import (
+    HEARD,
+    INFINITY,
+    TRUE,
+    Depends,
+    Noise,
+    Term,
+    Type,
+    derived,
+)
 
 _FAR = 1e18
 """Stands in for infinity in a quantile, which would interpolate that to NaN."""
+_SURELY_PRESENT = 0.99
+_DEVIATIONS = "any_value(deviations)"
+"""How many standard deviations make a bound at the confidence that was asked."""
+_END_VARIANCES = 16
+"""An end that is over four standard deviations out allows for a jump."""
+_COUNT_SHARE = 0.6
+"""Of those, for a count, whose chances are already taken at their worst."""
+_ROUNDS = "(max(round) - min(round) + 1)"
+"""A sensor's error may be the same in each of a group's rounds."""
 
 
 def _where(condition: str) -> str:
@@ -38,6 +57,16 @@ def _end_by_end(function: str, of: Term, rows: Term) -> tuple[str, str, str]:
 def count(what: str, rows: Term, unit: str) -> Term:
     """`what` is `*`, or DISTINCT and a column."""
     low, mid, high = (f"(count({what}){_where(end)})::DOUBLE" for end in rows.ends)
+    if what == "*" and rows.chances:
+        least, likely, most = rows.chances
+
+        def furthest(chance: str, sign: str) -> str:
+            spread = f"sqrt({_ROUNDS} * sum(0.25 - pow({chance} - 0.5, 2)))"
+            return f"round(sum({chance}) {sign} {_COUNT_SHARE} * {_DEVIATIONS} * {spread})"
+
+        low = f"greatest({furthest(least, '-')}, count(*){_where(f'{rows.low} AND heard')})::DOUBLE"
+        high = f"least({furthest(most, '+')}, {high})"
+        mid = f"round(avg({likely}) * count(*))"
     return _result((low, mid, high), replace(rows, type=Type.NUMBER, unit=unit), rows)
 
 
@@ -46,7 +75,53 @@ def exists(rows: Term) -> Term:
     return _result((low, mid, high), rows, rows)
 
 
+def _where_read(of: Term, rows: Term) -> Term:
+    """Add to the doubt about the rows that an unheard probe may have given no reading."""
+    if not of.noise or rows is HEARD:
+        return rows
+    return replace(rows, low=f"({rows.low} AND {of.noise.present} > {_SURELY_PRESENT})")
+
+
+def _averaged_out(of: Term, noise: Noise, rows: Term, is_mean: bool) -> Term:
+    """Bound a sum or a mean over sure rows, given which parts of their errors average out."""
+    where, chance = _where(rows.mid), "" if rows is HEARD else f"{noise.present} * "
+
+    def weighted(term: str) -> str:
+        return f"sum({chance}{term}){where}"
+
+    readings = weighted(f"({of.low} IS NOT NULL)::INT")
+    estimate = f"{weighted(of.mid)} / nullif({weighted(f'({of.mid} IS NOT NULL)::INT')}, 0)"
+    own, shared = weighted(f"pow({noise.sigma}, 2)"), ""
+    if chance:
+        # A probe that turns out to have failed takes away its reading, or its distance from the
+        # mean.
+        centre = f"avg({of.mid}){where}" if is_mean else "0"
+        sums = (weighted(f"(1 - {noise.present}) * pow({of.mid}, {n})") for n in range(3))
+        own += " + greatest({c} * ({c} * {} - 2 * {}) + {}, 0)".format(*sums, c=centre)
+        shared = f" + pow({weighted(noise.shared)}, 2)"
+
+    def furthest(firm: str, sign: str, end: str, pick: str) -> str:
+        squared = f"pow({_DEVIATIONS}, 2) * ({_ROUNDS} * ({own}){shared})"
+        plain = f"{'avg' if is_mean else 'sum'}({end}){where}"
+        if chance:
+            # With heavy tails a sum goes furthest when one term jumps, as far as its end allows.
+            usual = f"{_END_VARIANCES} * (pow({noise.sigma}, 2) + pow({noise.shared}, 2))"
+            jump = f"max(pow({end} - {firm}, 2) - {usual}){where}"
+            squared += f" + pow({_ROUNDS}, 2) * greatest({jump}, 0)"
+            extreme = f"{'min' if sign == '-' else 'max'}({end}){where}" if is_mean else "NULL"
+            plain = f"if(min({noise.present}){where} > {_SURELY_PRESENT}, {plain}, {extreme})"
+        share = f" / nullif({readings}, 0)" * is_mean
+        return f"{pick}({plain}, ({weighted(firm)} {sign} sqrt({squared})){share})"
+
+    low = furthest(noise.floor, "-", of.low, "greatest")
+    high = furthest(noise.ceiling, "+", of.high, "least")
+    return _result((low, estimate if is_mean else f"{estimate} * {readings}", high), of, rows)
+
+
 def total(of: Term, rows: Term) -> Term:
+    if of.noise and rows.is_exact:
+        return _averaged_out(of, of.noise, rows, is_mean=False)
+    rows = _where_read(of, rows)
     low, mid, high = _end_by_end("sum({})", of, rows)
     if not rows.is_exact:
         low, high = (
@@ -60,6 +135,8 @@ def total(of: Term, rows: Term) -> Term:
 
 def mean(of: Term, rows: Term) -> Term:
     """The mean is lowest either with no doubtful row, or with all of them at the lowest of any."""
+    if of.noise and rows.is_exact:
+        return _averaged_out(of, of.noise, rows, is_mean=True)
     low, mid, high = _end_by_end("avg({})", of, rows)
 
     def furthest(end: str, pick: str, extreme: str) -> str:
@@ -74,6 +151,7 @@ def mean(of: Term, rows: Term) -> Term:
 
 
 def maximum(of: Term, rows: Term) -> Term:
+    rows = _where_read(of, rows)
     low, mid, high = _end_by_end("max({})", of, rows)
     if not rows.is_exact:
         low = f"coalesce({low}, min({of.low}){_where(rows.high)})"
@@ -81,6 +159,7 @@ def maximum(of: Term, rows: Term) -> Term:
 
 
 def minimum(of: Term, rows: Term) -> Term:
+    rows = _where_read(of, rows)
     low, mid, high = _end_by_end("min({})", of, replace(rows, low=rows.high, high=rows.low))
     if not rows.is_exact:
         high = f"coalesce({high}, max({of.high}){_where(rows.high)})"

@@ -1,4 +1,7 @@
-"""One DuckDB database in memory for the whole process, which holds no tables of its own."""
+"""DuckDB databases in memory, which hold no tables of their own.
+
+Large questions have one to themselves, so that they cannot take the memory of the small.
+"""
 
 from collections.abc import Mapping
 from functools import cache
@@ -13,7 +16,6 @@ Error = duckdb.Error
 OutOfMemoryError = duckdb.OutOfMemoryException
 
 _SETTINGS: dict[str, Any] = {
-    "threads": 4,
     "memory_limit": "1GB",
     # A question that does not fit fails, rather than fill the disk.
     "temp_directory": "",
@@ -24,13 +26,13 @@ _SETTINGS: dict[str, Any] = {
 
 
 @cache
-def _database() -> Connection:
-    return duckdb.connect(config=_SETTINGS)
+def _database(threads: int) -> Connection:
+    return duckdb.connect(config=_SETTINGS | {"threads": threads})
 
 
-def connect() -> Connection:
+def connect(is_large: bool = False) -> Connection:
     """A connection for one thread, with temporary tables and variables of its own."""
-    return _database().cursor()
+    return _database(4 if is_large else 1).cursor()
 
 
 def register(connection: Connection, name: str, columns: Mapping[str, NDArray[Any]]) -> None:

@@ -212,29 +212,34 @@ def _looking_back(compiler: Compiler, node: Node, name: str) -> Term | None:
 
 
 def _of_place(compiler: Compiler, node: Node, name: str) -> Term | None:
-    words, site = compiler.words, compiler.words.site
-    x, y, of_sensor = site.x_m, site.y_m, compiler.sources.of_sensor
+    words, of_sensor = compiler.words, compiler.sources.of_sensor
     match name, node.args:
         case "DISTANCE", args:
-            place, points = place_of(words, node, args), shapely.points(x, y)
-            return of_sensor(place, lambda: np.asarray(shapely.distance(place, points)), "m")
+            place = place_of(words, node, args)
+            return of_sensor(
+                place,
+                lambda s: np.asarray(shapely.distance(place, shapely.points(s.x_m, s.y_m))),
+                "m",
+            )
         case "ST_DWITHIN", (radius, *args) if radius.unit and args:
             return compiler.term(node.call("<=", node.call("DISTANCE", *args), radius))
         case "ST_DWITHIN", (*args, radius):
             return compiler.term(node.call("<=", node.call("DISTANCE", *args), radius))
         case "INSIDE", (shape,) if shape.is_call("BOX"):
             x0, y0, x1, y1 = box_of(words, shape)
-            return of_sensor(shape, lambda: (x0 <= x) & (x < x1) & (y0 <= y) & (y < y1))
+            return of_sensor(
+                shape, lambda s: (x0 <= s.x_m) & (s.x_m < x1) & (y0 <= s.y_m) & (s.y_m < y1)
+            )
         case "INSIDE", (shape,) if shape.is_call("POLYGON"):
-            return of_sensor(shape, lambda: inside_rings(rings_of(words, shape), x, y))
+            return of_sensor(shape, lambda s: inside_rings(rings_of(words, shape), s.x_m, s.y_m))
         case "INSIDE", (shape,) if shape.kind in (Kind.TEXT, Kind.QUOTED):
             area = named_place(words, shape)
-            return of_sensor(shape, lambda: np.asarray(shapely.intersects_xy(area, x, y)))
+            return of_sensor(shape, lambda s: np.asarray(shapely.intersects_xy(area, s.x_m, s.y_m)))
         case "INSIDE", _:
             hint = "write INSIDE BOX(west, south, east, north), POLYGON('geojson') or 'a place'"
             words.fail(node, "this is not an area", hint)
         case "HAS", (arg,) if channel := words.channel(arg.name(arg.text)):
-            return of_sensor(channel, lambda: site.carries[channel.name])
+            return of_sensor(channel, lambda site: site.carries[channel.name])
         case "LAST", _:
             hint = "put it at the end of the statement, or join it to the rest of WHERE with AND"
             words.fail(node, "a period applies to the whole statement", hint)

@@ -2,7 +2,10 @@
 
 A condition is an interval too, in which false is less than true: its low end says that it surely
 holds, and its high end that it possibly does. A probe that is not fitted is NULL at both ends. A
-reading of which nothing is known has the channel's whole range, and NULL as its estimate.
+reading with no basis for an estimate has NULL as that.
+
+Errors that average out would make the ends of a sum or a count far too wide. So a reading also has
+its `Noise`, which adding and subtracting keep, and which gives a comparison its `chances`.
 """
 
 from collections.abc import Callable, Iterable
@@ -10,10 +13,16 @@ from dataclasses import dataclass, replace
 from enum import Enum, Flag, auto
 from functools import reduce
 from operator import or_
+from typing import NamedTuple
 
 SLACK = 1e-9
 """Numbers closer than this are equal. In floating point, 2.2 - 2.0 is over 0.2."""
 INFINITY = "'inf'::DOUBLE"
+SHAPE_DEVIATIONS, SHARED_DEVIATIONS = 0.5, 2.0
+"""Only the size of a prediction's error is known, and not its shape, as against a weir's crest.
+So a chance is bounded by moving the prediction so far: journal/one-evaluator.md."""
+_LOGISTIC_SCALE = 0.588
+"""The logistic distribution with this scale is within 1% of the normal, and has heavier tails."""
 
 
 class Type(Enum):
@@ -32,6 +41,17 @@ class Depends(Flag):
     AGGREGATE = auto()
 
 
+class Noise(NamedTuple):
+    """A number is from `floor` to `ceiling`, plus two errors of mean 0. See `recovery.field`."""
+
+    floor: str
+    ceiling: str
+    sigma: str = "0"
+    shared: str = "0"
+    present: str = "1"
+    """The chance that there is such a number at all."""
+
+
 @dataclass(frozen=True)
 class Term:
     """A compiled expression."""
@@ -45,6 +65,9 @@ class Term:
     columns: frozenset[str] = frozenset()
     """Those that it uses outside any aggregate."""
     channels: frozenset[str] = frozenset()
+    noise: Noise | None = None
+    chances: tuple[str, str, str] | None = None
+    """That a condition holds: the least, the estimate, and the most. The ends are never NULL."""
 
     @property
     def is_exact(self) -> bool:
@@ -68,7 +91,7 @@ def text(value: str) -> Term:
     return exact(Type.TEXT, "'{}'".format(printable.replace("'", "''")))
 
 
-TRUE = exact(Type.CONDITION, "true")
+TRUE, HEARD = exact(Type.CONDITION, "true"), exact(Type.CONDITION, "heard")
 
 
 def derived(type_: Type, ends: Iterable[str], *parts: Term, unit: str = "") -> Term:
@@ -98,11 +121,22 @@ def _mirrored(term: Term) -> Term:
 
 
 def add(a: Term, b: Term) -> Term:
-    return increasing("{} + {}".format, a, b)
+    return replace(increasing("{} + {}".format, a, b), noise=_summed_noise(a, "+", b))
 
 
 def subtract(a: Term, b: Term) -> Term:
-    return increasing("{} - {}".format, a, _mirrored(b))
+    return replace(increasing("{} - {}".format, a, _mirrored(b)), noise=_summed_noise(a, "-", b))
+
+
+def _summed_noise(a: Term, sign: str, b: Term) -> Noise | None:
+    """Add the standard deviations, which is safe however one sensor's two errors are related."""
+    if not (a.noise or b.noise):
+        return None
+    left, right = (term.noise or Noise(term.low, term.high) for term in (a, b))
+    if sign == "-":
+        right = right._replace(floor=right.ceiling, ceiling=right.floor)
+    parts = zip(left, (sign, sign, "+", "+", "*"), right, Noise("0", "0"), strict=True)
+    return Noise(*(x if y == neutral else f"({x} {op} {y})" for x, op, y, neutral in parts))
 
 
 def multiply(a: Term, b: Term) -> Term:
@@ -148,7 +182,9 @@ def compare(a: Term, operator: str, b: Term) -> Term:
     match operator:
         case ">" | ">=":
             margin = SLACK if operator == ">" else -SLACK
-            return increasing(f"{{}} > {margin}".format, subtract(a, b), type_=Type.CONDITION)
+            lead = subtract(a, b)
+            over = increasing(f"{{}} > {margin}".format, lead, type_=Type.CONDITION)
+            return replace(over, chances=lead.noise and _chances_over(over, lead, lead.noise))
         case "<" | "<=":
             return compare(b, operator.replace("<", ">"), a)
         case "=":
@@ -156,9 +192,37 @@ def compare(a: Term, operator: str, b: Term) -> Term:
     return negated(compare(a, "=", b))
 
 
+def _chances_over(over: Term, lead: Term, noise: Noise) -> tuple[str, str, str]:
+    """Bound the chance that `lead` is over 0. A heard reading's ends are all that is assumed."""
+    size = f"sqrt(pow({noise.sigma}, 2) + pow({noise.shared}, 2))"
+    shift = f"({SHAPE_DEVIATIONS} * {size} + {SHARED_DEVIATIONS} * {noise.shared})"
+
+    def chance(mean: str, end: str) -> str:
+        logistic = f"(1 + tanh(({mean}) / ({2 * _LOGISTIC_SCALE} * {size} + {SLACK}))) / 2"
+        doubt = (
+            f"WHEN heard OR {over.low} THEN ({end} IS TRUE)::INT WHEN {over.high} THEN {logistic}"
+        )
+        return f"(coalesce({noise.present}, 0) * CASE {doubt} ELSE 0 END)"
+
+    means = f"{noise.floor} - {shift}", lead.mid, f"{noise.ceiling} + {shift}"
+    least, likely, most = map(
+        chance, means, (over.low, f"coalesce({over.mid}, {over.low})", over.high)
+    )
+    return least, likely, most
+
+
 def all_of(conditions: list[Term]) -> Term:
+    """The chances follow Fréchet's inequalities, which hold however the conditions are related."""
     conditions = [condition for condition in conditions if condition is not TRUE]
-    return increasing(lambda *ends: " AND ".join(ends), *conditions) if conditions else TRUE
+    if len(conditions) < 2:
+        return conditions[0] if conditions else TRUE
+    both = increasing(lambda *ends: " AND ".join(ends), *conditions)
+    if HEARD in conditions or not any(condition.chances for condition in conditions):
+        return both
+    each = (c.chances or [f"({end} IS TRUE)::INT" for end in c.ends] for c in conditions)
+    least, likely, most = zip(*each, strict=True)
+    low = f"greatest({' + '.join(least)} - {len(conditions) - 1}, 0)"
+    return replace(both, chances=(low, f"({' * '.join(likely)})", f"least({', '.join(most)})"))
 
 
 def any_of(conditions: list[Term]) -> Term:

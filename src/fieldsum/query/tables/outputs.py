@@ -17,8 +17,7 @@ from fieldsum.site import Channel
 
 # Default errors are shares of the channel's range, or of the members: journal/the-language.md.
 _AVERAGE_ERROR, _LOCAL_ERROR = 1 / 60, 1 / 20
-COUNT_ALLOWANCE = Allowance(least=1, each=0.05)
-"""Looser than the engine's count, since every sensor near the threshold is taken at its worst."""
+COUNT_ALLOWANCE = Allowance(least=1, each=0.015)
 
 _OPERATORS = {"-": "minus", "+": "plus", "/": "per", ">": "over", "<": "under"}
 _TYPES: dict[Type, Literal["number", "time"]] = {Type.NUMBER: "number", Type.TIME: "time"}

@@ -6,11 +6,11 @@ from functools import reduce
 from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
 from fieldsum.query.members import Ids
 from fieldsum.query.period import Period
 from fieldsum.query.table import Column
+from fieldsum.query.tables import duck
 from fieldsum.query.tables.intervals import TRUE, Term, Type
 from fieldsum.query.tables.sources import Sources
 from fieldsum.site import Site
@@ -44,7 +44,9 @@ class Plan:
     step: int
     """Only the rounds that are multiples of this are read."""
     region: Ids
-    """The sensors that meet the conditions on names, places and attributes."""
+    """The sensors that meet the conditions on names, places and attributes, in the last round."""
+    placed: Term
+    """Those conditions."""
     needs: list[frozenset[str]]
     """A member has a probe for at least one channel of each of these sets."""
     timely: Term
@@ -100,16 +102,32 @@ class Plan:
         allowance = self.headline.allowance if self.headline else self.row_allowance
         return allowance and allowance.among(members)
 
-    def is_member(self, site: Site) -> NDArray[np.bool_]:
-        """For each sensor of `region`."""
-        flags = np.isin(self.region, site.sensors)
-        for channels in self.needs:
-            fitted = (site.trusted[channel][self.region] for channel in channels)
-            flags &= reduce(np.logical_or, fitted)
-        return flags
+    @property
+    def first_read(self) -> int:
+        """The earliest round that bears on the result."""
+        lag = max((reading.lag for reading in self.sources.readings), default=0)
+        return min([self.period.first - lag, *(each.first_read for each in self.subqueries)])
 
     def members(self, site: Site) -> Ids:
-        return self.region[self.is_member(site)]
+        """Find the members in the rounds that have this site."""
+        is_planned = site is self.sources.site
+        ids = self.region if is_planned else sensors_where(site, self.sources, self.placed)
+        ids = np.intersect1d(ids, site.sensors, assume_unique=True)
+        for channels in self.needs:
+            ids = ids[reduce(np.logical_or, (site.trusted[channel][ids] for channel in channels))]
+        return ids
+
+
+def sensors_where(site: Site, sources: Sources, condition: Term) -> Ids:
+    """Find the sensors that meet a condition on names, places and attributes."""
+    ids = np.arange(site.sensor_count)
+    if condition is TRUE:
+        return ids
+    with duck.connect() as connection:
+        columns = {name: sources.by_sensor[name](site)[ids] for name in condition.columns}
+        duck.register(connection, "sensors", {"sensor": ids} | columns)
+        sql = f"SELECT sensor FROM sensors WHERE {condition.mid} ORDER BY sensor"
+        return np.asarray(connection.execute(sql).fetchnumpy()["sensor"], np.int64)
 
 
 def silence_note(plan: Plan) -> list[str]:

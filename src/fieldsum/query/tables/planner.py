@@ -7,29 +7,27 @@ beside an aggregate is grouped by, and whatever is grouped by is shown.
 from collections.abc import Iterable
 from dataclasses import replace
 
-import numpy as np
-
 from fieldsum.query.expressions import COMPARISONS
 from fieldsum.query.grammar import Kind, Node
 from fieldsum.query.members import Ids
 from fieldsum.query.period import Period, recent, split_period
 from fieldsum.query.statements import Item, Select, Subquery
-from fieldsum.query.tables import aggregates, ambiguities, duck, functions, intervals, outputs
+from fieldsum.query.tables import aggregates, ambiguities, functions, intervals, outputs
 from fieldsum.query.tables.functions import LOOKING_BACK, standard_name
-from fieldsum.query.tables.intervals import TRUE, Depends, Term, Type, all_of
-from fieldsum.query.tables.plan import Output, Plan, silence_note
+from fieldsum.query.tables.intervals import HEARD, TRUE, Depends, Term, Type, all_of
+from fieldsum.query.tables.plan import Output, Plan, sensors_where, silence_note
 from fieldsum.query.tables.sources import Sources, is_about_silence
 from fieldsum.query.tables.terms import Compiler
 from fieldsum.query.times import bucket_of
 from fieldsum.query.units import spoken
-from fieldsum.query.words import Words
+from fieldsum.query.words import MOST_WORK, Words
 from fieldsum.site.thresholds import stage_channel
 from fieldsum.units import DAY_S
 
 MOST_COLUMNS = 40
+_SUBQUERY_WORK = MOST_WORK // 8
 _FEW_SENSORS = 10
 """Selecting `time` for so few means their series. For more, it means the time of the present."""
-_HEARD = intervals.exact(Type.CONDITION, "heard")
 
 
 def plan_table(words: Words, select: Select, once: bool) -> Plan:
@@ -59,7 +57,7 @@ class _Planner:
     def plan(self) -> Plan:
         self._settle_looking_back()
         static, timely, picking = self._sorted_conditions()
-        region = self._region(static)
+        region = sensors_where(self._words.site, self._sources, all_of(static))
         is_aggregate = any(map(self._is_aggregate, self._nodes()))
         if self._having and not is_aggregate:
             picking.append(self._compiler.condition(self._having))
@@ -74,7 +72,7 @@ class _Planner:
             if self._period.is_span and self._sources.time() not in keys:
                 self._settle_counting(is_by_sensor or len(region) == 1)
         whole = replace(self._compiler, rows=all_of(picking))
-        heard = replace(whole, rows=all_of([whole.rows, _HEARD]))
+        heard = replace(whole, rows=all_of([whole.rows, HEARD]))
         columns = self._outputs(whole, whole if keys is None else heard, keys, is_by_sensor)
         present = [self._present(each, keys, is_by_sensor, columns) for each in (whole, heard)]
         order = [(self._ordering(whole, n, keys, is_by_sensor), down) for n, down in self._order]
@@ -85,6 +83,7 @@ class _Planner:
             period=self._period,
             step=self._step,
             region=region,
+            placed=all_of(static),
             needs=self._needs(picking, columns if keys is None else []),
             timely=all_of(timely),
             picked=whole.rows,
@@ -172,15 +171,6 @@ class _Planner:
             else:
                 (timely if Depends.ROUND in term.depends else static).append(term)
         return static, timely, picking
-
-    def _region(self, conditions: list[Term]) -> Ids:
-        ids = np.arange(self._words.site.sensor_count)
-        if not conditions:
-            return ids
-        with duck.connect() as connection:
-            duck.register(connection, "sensors", {"sensor": ids} | self._sources.by_sensor)
-            sql = f"SELECT sensor FROM sensors WHERE {all_of(conditions).mid} ORDER BY sensor"
-            return np.asarray(connection.execute(sql).fetchnumpy()["sensor"], np.int64)
 
     def _settle_period(self, region: Ids, is_aggregate: bool, conditions: list[Term]) -> None:
         words, period, every = self._words, self._period, self._select.argument("EVERY")
@@ -386,6 +376,7 @@ class _Planner:
 
     def _subquery(self, node: Subquery) -> Term:
         if node.start not in self._subquery_terms:
+            self._words.spend(node, _SUBQUERY_WORK)
             plan = plan_table(self._words, node.select, once=True)
             is_one_reading = len(plan.members(self._words.site)) == len(plan.rounds) == 1
             if plan.headline is None or not (plan.keys == [] or is_one_reading):

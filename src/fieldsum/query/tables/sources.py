@@ -7,17 +7,21 @@ DuckDB joins those two small tables to the readings.
 import re
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from fieldsum.query.grammar import Kind, Node, closest
-from fieldsum.query.tables.intervals import Depends, Term, Type
+from fieldsum.query.tables.intervals import Depends, Noise, Term, Type
 from fieldsum.query.times import TIME_COLUMNS, Bucket, Seconds, local_times
 from fieldsum.query.words import Words
-from fieldsum.site import Channel
+from fieldsum.site import Channel, Site
 from fieldsum.site.globe import UnknownCrsError, to_degrees
+
+OfSite = Callable[[Site], NDArray[Any]]
+"""Gives a column by node id, from the site of whichever round is being read."""
 
 _SPELLINGS = {
     "gauge": "name", "gauges": "name", "station": "name", "sensor": "name", "node": "name",
@@ -28,6 +32,8 @@ _SPELLINGS = {
     "online": "heard", "offline": "silent",
 }  # fmt: skip
 _OF_SILENCE = ("heard", "silent", "last_heard")
+_COLUMN_WORK = 150
+"""A column by sensor costs about as much as compiling so many expressions."""
 _PREFIXES = ("gauge_", "station_", "sensor_", "node_")
 _RISING = "write CHANGE(level, 1 HOUR) > 10 CM for a rise, or FALL(level, 1 HOUR) > 10 CM"
 _ELSEWHERE = {
@@ -72,9 +78,8 @@ class Reading(NamedTuple):
 
 class Sources:
     def __init__(self, words: Words) -> None:
-        self._words, self._site = words, words.site
-        self.by_sensor: dict[str, NDArray[Any]] = {}
-        """Indexed by sensor id."""
+        self._words, self.site = words, words.site
+        self.by_sensor: dict[str, OfSite] = {}
         self.by_round: dict[str, Callable[[Seconds], NDArray[Any]]] = {}
         """Each is a function of the rounds' times."""
         self.buckets: dict[str, Bucket] = {}
@@ -82,15 +87,16 @@ class Sources:
         self.over_group: dict[str, str] = {}
         self.uses_silence = False
         self._known: dict[object, Term] = {}
+        self._labels: dict[str, dict[str, str]] = {}
 
     def column(self, node: Node) -> Term | None:
         """What a name stands for, or None if it is not a column."""
         if channel := self._words.channel(node):
             return self.reading(channel)
         name = node.text.casefold()
-        for attribute, values in self._site.attributes.items():
+        for attribute in self.site.attributes:
             if re.sub("[ _]", "", attribute.casefold()) == re.sub("[ _]", "", name):
-                return self.of_sensor(attribute, values.view)
+                return self.of_sensor(attribute, partial(_attribute, attribute))
         if node.is_name(*TIME_COLUMNS):
             return self.time()
         for prefix in _PREFIXES:
@@ -99,14 +105,14 @@ class Sources:
         if name in _OF_SILENCE:
             return self._silence(name)
         if name == "round":
-            return self.of_round(name, Type.NUMBER, lambda time_s: time_s / self._site.round_s)
-        if (make := self._built_in().get(name)) is None:
+            return self.of_round(name, Type.NUMBER, lambda time_s: time_s / self.site.round_s)
+        if (make := _BUILT_IN.get(name)) is None:
             return None
         return self.of_sensor(name, make, "m" if name in ("elevation", "x", "y") else "")
 
     def why_unknown(self, name: str) -> str:
-        known = [channel.name for channel in self._site.channels]
-        known += ["name", "basin", *self._site.attributes, "elevation", "time", "heard"]
+        known = [channel.name for channel in self.site.channels]
+        known += ["name", "basin", *self.site.attributes, "elevation", "time", "heard"]
         others = ["id", "last_heard", "longitude", "latitude", "x", "y", "channels"]
         words = name.casefold().split("_")
         near = closest(name, known + others, 0.75)
@@ -116,11 +122,12 @@ class Sources:
         columns = f"the columns are {', '.join(known + others)}"
         return "; ".join(filter(None, [advice_on(name), columns]))
 
-    def of_sensor(self, key: object, values: Callable[[], NDArray[Any]], unit: str = "") -> Term:
+    def of_sensor(self, key: object, values: OfSite, unit: str = "") -> Term:
         if key not in self._known:
-            name, found = f"s{len(self.by_sensor)}", values()[: self._site.sensor_count]
-            self.by_sensor[name] = found
-            type_ = {"U": Type.TEXT, "b": Type.CONDITION}.get(found.dtype.kind, Type.NUMBER)
+            self._words.spend(Node(Kind.SYMBOL, "*"), _COLUMN_WORK)
+            name, kind = f"s{len(self.by_sensor)}", values(self.site).dtype.kind
+            self.by_sensor[name] = values
+            type_ = {"U": Type.TEXT, "b": Type.CONDITION}.get(kind, Type.NUMBER)
             self._known[key] = _column(type_, name, unit, Depends.SENSOR)
         return self._known[key]
 
@@ -135,7 +142,7 @@ class Sources:
         return self.of_round("time", Type.TIME, lambda times_s: times_s)
 
     def bucket(self, bucket: Bucket) -> Term:
-        term = self.of_round(bucket, Type.TIME, lambda times_s: bucket.starts(self._site, times_s))
+        term = self.of_round(bucket, Type.TIME, lambda times_s: bucket.starts(self.site, times_s))
         self.buckets[term.mid] = bucket
         return term
 
@@ -145,18 +152,23 @@ class Sources:
             return None
 
         def values(times_s: Seconds) -> Any:
-            found = getattr(local_times(self._site, times_s), field).to_numpy(float)
+            found = getattr(local_times(self.site, times_s), field).to_numpy(float)
             return (found + 1) % 7 if name == "DOW" else found  # In SQL, Sunday is 0.
 
         return self.of_round(name, Type.NUMBER, values)
 
     def reading(self, channel: Channel, lag: int = 0) -> Term:
-        reading = Reading(channel, self._site.channels.index(channel), lag)
+        reading = Reading(channel, self.site.channels.index(channel), lag)
         if reading not in self.readings:
             self.readings.append(reading)
         low, mid, high = map(reading.column, ("low", "mid", "high"))
-        columns, channels = frozenset([mid]), frozenset([channel.name])
-        return Term(Type.NUMBER, low, mid, high, channel.unit, Depends.READINGS, columns, channels)
+        used, noise = (
+            (frozenset([mid]), frozenset([channel.name])),
+            map(reading.column, Noise._fields),
+        )
+        return Term(
+            Type.NUMBER, low, mid, high, channel.unit, Depends.READINGS, *used, Noise(*noise)
+        )
 
     def window(self, aggregate: str) -> str:
         """A column that gives each row an aggregate of its whole group."""
@@ -170,30 +182,42 @@ class Sources:
             Type.CONDITION, "heard" if name == "heard" else "silent", "", Depends.READINGS
         )
 
-    def _built_in(self) -> dict[str, Callable[[], NDArray[Any]]]:
-        site = self._site
-        return {
-            "name": lambda: np.array(site.names),
-            "id": lambda: np.arange(site.sensor_count, dtype=float),
-            "basin": lambda: site.basin,
-            "elevation": lambda: site.elevation_m,
-            "x": lambda: site.x_m,
-            "y": lambda: site.y_m,
-            "longitude": lambda: self._degrees()[:, 0],
-            "latitude": lambda: self._degrees()[:, 1],
-            "channels": self._channels,
-        }
+    def labels(self, column: str) -> dict[str, str]:
+        """The words in a column by sensor, by their spelling in lower case."""
+        if column not in self._labels:
+            words = np.unique(self.by_sensor[column](self.site)[: self.site.sensor_count])
+            self._labels[column] = {word.lower(): word for word in words.tolist()}
+        return self._labels[column]
 
-    def _degrees(self) -> NDArray[np.float64]:
-        with suppress(UnknownCrsError):
-            return to_degrees(self._site.crs, np.c_[self._site.x_m, self._site.y_m])
-        return np.full((self._site.sensor_count, 2), np.nan)
 
-    def _channels(self) -> NDArray[np.str_]:
-        joined = np.full(self._site.sensor_count, "")
-        for name, fitted in self._site.carries.items():
-            joined = np.char.add(joined, np.where(fitted, f"+{name}", ""))
-        return np.char.lstrip(joined, "+")
+def _attribute(name: str, site: Site) -> NDArray[Any]:
+    return site.attributes[name]
+
+
+def _degrees(site: Site) -> NDArray[np.float64]:
+    with suppress(UnknownCrsError):
+        return to_degrees(site.crs, np.c_[site.x_m, site.y_m])
+    return np.full((site.sensor_count, 2), np.nan)
+
+
+def _channels(site: Site) -> NDArray[np.str_]:
+    joined = np.full(site.sensor_count, "")
+    for name, fitted in site.carries.items():
+        joined = np.char.add(joined, np.where(fitted, f"+{name}", ""))
+    return np.char.lstrip(joined, "+")
+
+
+_BUILT_IN: dict[str, OfSite] = {
+    "name": lambda site: np.array(site.names),
+    "id": lambda site: np.arange(site.sensor_count, dtype=float),
+    "basin": lambda site: site.basin,
+    "elevation": lambda site: site.elevation_m,
+    "x": lambda site: site.x_m,
+    "y": lambda site: site.y_m,
+    "longitude": lambda site: _degrees(site)[:, 0],
+    "latitude": lambda site: _degrees(site)[:, 1],
+    "channels": _channels,
+}
 
 
 def _column(type_: Type, name: str, unit: str, depends: Depends) -> Term:

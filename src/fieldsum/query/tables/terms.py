@@ -3,8 +3,6 @@
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field, replace
 
-import numpy as np
-
 from fieldsum.query.expressions import COMPARISONS
 from fieldsum.query.grammar import Kind, Node, suggest
 from fieldsum.query.period import MIRRORED
@@ -18,7 +16,7 @@ from fieldsum.query.words import Words
 from fieldsum.units import HOUR_S
 
 AN_HOUR = Node(Kind.NUMBER, "1", unit=Node(Kind.NAME, "HOUR"))
-_LONGEST_SQL = 50_000
+_LONGEST_SQL = 100_000
 _TYPE_NAMES = {
     Type.NUMBER: "a number",
     Type.TEXT: "text",
@@ -50,8 +48,9 @@ class Compiler:
 
     def term(self, node: Node, unit: str = "") -> Term:
         """`unit` is that of whatever the expression is compared with or added to."""
+        self.words.spend(node)
         term = self._term(node, unit)
-        if len(term.low) + len(term.high) > _LONGEST_SQL:
+        if sum(map(len, (term.low, term.high, *(term.chances or ())))) > _LONGEST_SQL:
             self.words.fail(node, "this expression is too large", "split it into several columns")
         return term
 
@@ -244,13 +243,11 @@ class Compiler:
         if right.is_call("-"):  # A name such as b07-gauge-001, without its quotes.
             right = replace(right, kind=Kind.TEXT, text=self.words.source(right), args=())
         is_literal = right.kind is not Kind.CALL and self.sources.column(right) is None
-        values = self.sources.by_sensor.get(subject.mid)
-        if is_literal and values is not None and operator in ("=", "<>"):
-            known = np.unique(values).tolist()
-            if right.text.lower() not in map(str.lower, known):
-                what = "sensor" if subject == self.sources.column(left.name("name")) else left.text
-                hint = suggest(right.text, filter(None, known))
-                self.words.fail(right, f"no {what} {right.text!r}", hint)
+        is_listed = is_literal and subject.mid in self.sources.by_sensor and operator in ("=", "<>")
+        if is_listed and right.text.lower() not in (known := self.sources.labels(subject.mid)):
+            what = "sensor" if subject == self.sources.column(left.name("name")) else left.text
+            hint = suggest(right.text, filter(None, known.values()))
+            self.words.fail(right, f"no {what} {right.text!r}", hint)
         other = intervals.text(right.text) if is_literal else self._label(right)
         write = f"lower({{}}) {operator} lower({{}})".format
         return intervals.increasing(write, subject, other, type_=Type.CONDITION)

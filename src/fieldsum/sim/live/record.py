@@ -6,6 +6,7 @@ from pathlib import Path
 
 from fieldsum.config import Config, ConfigError
 from fieldsum.disk import DiskError
+from fieldsum.engine.live.archive import snapshot_key
 from fieldsum.engine.record import Record
 from fieldsum.engine.snapshot import Snapshot
 from fieldsum.planner.codec import decode_plan
@@ -37,7 +38,7 @@ async def record_live(config: Config, rounds: int, folder: Path) -> None:
             logs = await store.radio.items(f"{round_}.*")
             radio.note(RoundLog.decode(entry.value) for entry in logs.values())
         for area in plan.areas:
-            snapshots = await store.fields.get_many([f"{area}.{r}" for r in range(rounds)])
+            snapshots = await store.fields.get_many([snapshot_key(area, r) for r in range(rounds)])
             for entry in snapshots.values():
                 record.note_round(Snapshot.decode(entry.value))
     try:

@@ -12,10 +12,10 @@ from threadpoolctl import threadpool_limits
 
 from fieldsum.config import Config, ConfigError, Simulation
 from fieldsum.disk import replace_file
-from fieldsum.engine.packing import pack, unpack
 from fieldsum.formats import FORMATS
 from fieldsum.planner.codec import decode_plan
 from fieldsum.sim.live.host import Host, host_folder
+from fieldsum.sim.live.packing import pack, unpack
 from fieldsum.sim.meter import RoundLog
 from fieldsum.sim.workload import load_world
 from fieldsum.site.survey import read_links

@@ -1,14 +1,16 @@
-"""From a plan's rows to an answer, and the judgement of whether it is as asked."""
+"""From a plan's rows to a table, each row judged on its own."""
 
-import math
+from dataclasses import replace
 from typing import Any, get_args
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fieldsum.engine.history.selection import ENDS, Selection
+from fieldsum.engine.answers import judging
+from fieldsum.engine.answers.judging import bound_of, refusal
+from fieldsum.engine.answers.selection import Selection, stretches
 from fieldsum.query.contributors import Contributors
-from fieldsum.query.model import Answer, Query
+from fieldsum.query.model import Answer, Floats, Query
 from fieldsum.query.table import Ends, Match, Status, Table
 from fieldsum.query.tables.intervals import SLACK, TRUE, Type
 from fieldsum.query.tables.plan import Output
@@ -16,42 +18,25 @@ from fieldsum.query.times import iso_times, shown
 from fieldsum.site import Site
 from fieldsum.site.history import SiteHistory
 
-Floats = NDArray[np.float64]
-
 _OK, _DEGRADED, _REFUSED = range(3)
 _CHANCES: dict[Match, float] = {"surely": 1.0, "probably": 0.75, "possibly": 0.25}
-"""What `Answer.gauges` gives for each. Intervals alone say no more than which of these it is."""
+"""What `Answer.gauges` gives for each."""
 _MOST_GAUGES = 500
 """A count lists only the likely ones if there are more, or none: it may be stored every round."""
-_FINEST_STEPS = 100
 _ROWS_NAMED = 3
 
 
 def answer_of(sites: SiteHistory, query: Query, selection: Selection, now_s: float) -> Answer:
-    site = sites.at(max(selection.plan.period.last, 0))
-    return _Judge(site, query, selection).answer(now_s)
-
-
-def refusal(site: Site, query: Query, round_: int, now_s: float, reason: str, size: int) -> Answer:
-    return Answer(
-        query=query.name,
-        round=round_,
-        revision=1,
-        published_s=now_s,
-        status="refused",
-        reason=reason,
-        confidence=query.confidence,
-        members=size,
-        site_version=site.version,
-    )
+    plan = selection.plan
+    version = max(site.version for site, _ in stretches(sites, plan.first_read, plan.period.last))
+    answer = _Judge(sites.at(max(plan.period.last, 0)), query, selection).answer(now_s)
+    return replace(answer, site_version=version)
 
 
 class _Judge:
     def __init__(self, site: Site, query: Query, selection: Selection) -> None:
         self._site, self._query, self._selection = site, query, selection
         self._plan, self._rows = selection.plan, selection.rows
-        finest = min(channel.step for channel in site.channels)
-        self._digits = max(4, math.ceil(math.log10(_FINEST_STEPS / finest)))
         self._is_list = self._plan.keys is None
         # A sensor's own row can stand on its estimate. A group's needs somebody to have been heard.
         self._is_unheard = (self._rows["contributors"] == 0) & bool(self._plan.channels)
@@ -82,7 +67,7 @@ class _Judge:
             members=len(selection.members),
             gauges=self._gauges(table),
             table=table,
-            site_version=self._site.version,
+            disputed=selection.disputed,
             **numbers,
         )
 
@@ -105,6 +90,8 @@ class _Judge:
             return "the region had no such sensor then"
         if len(self._selection.contributors):
             return None
+        if plan.period.last < 0:
+            return "no round has finished yet"
         lag = max((reading.lag for reading in plan.sources.readings), default=0)
         if readings.begins is None or plan.period.last < readings.begins:
             return "the store has no readings of that time"
@@ -130,16 +117,7 @@ class _Judge:
         return np.vstack([np.where(self._is_unheard, np.nan, region), region])
 
     def _rounded(self, prefix: str) -> Floats:
-        """The value, lower and upper ends, without digits that mean nothing. Ends move outwards."""
-        low, mid, high = (self._rows[f"{prefix}_{end}"].astype(float) for end in ENDS)
-        scale = 10.0**self._digits
-        with np.errstate(invalid="ignore"):
-            if not self._is_list:  # Such as a mean of rows that all only possibly count.
-                mid = np.where(np.isnan(mid), (low + high) / 2, mid)
-            low = np.floor((low + SLACK) * scale) / scale
-            high = np.ceil((high - SLACK) * scale) / scale
-        ends: Floats = np.array([np.clip(mid.round(self._digits), low, high), low, high])
-        return ends + 0.0  # No negative zeros.
+        return judging.rounded(self._site, self._rows, prefix)
 
     def _statuses(self) -> tuple[NDArray[np.int64], dict[int, str]]:
         """Each row's, and for each way of falling short, why the first row to do so does."""
@@ -148,15 +126,17 @@ class _Judge:
         is_thin = (coverage < asked - 1e-12) & bool(self._plan.channels)
         is_degraded, reasons = is_thin | self._is_unheard, {}
         for row in np.flatnonzero(is_thin)[:_ROWS_NAMED].tolist():
-            reasons[row] = f"coverage is {coverage[row]:.1%}, under the {asked:.1%} asked"
+            reasons[row] = judging.too_thin(coverage[row], asked)
         is_refused = self._is_unheard.copy()
         for number, ends in self._estimates.items():
             output = self._plan.outputs[number]
-            allowed, widest = self._allowed(output), np.fmax(_bound(ends[:3]), _bound(ends[3:]))
-            is_wide = (widest > allowed + SLACK) | np.isinf(ends).any(axis=0)
+            allowed, widest = self._allowed(output), np.fmax(bound_of(ends[:3]), bound_of(ends[3:]))
+            # Ends with no figure between them are no answer, however close they are.
+            widest[np.isnan(ends[3]) & ~np.isnan(ends[4])] = np.inf
+            is_wide = (widest > allowed + SLACK) | np.isinf(widest)
             for row in np.flatnonzero(is_wide)[:_ROWS_NAMED].tolist():
-                over = f"{widest[row]:.4g}, over the {allowed[row]:g} asked"
-                reasons.setdefault(row, f"the bound on {output.column.name} is {over}")
+                why = judging.too_wide(widest[row], allowed[row], output.column.name)
+                reasons.setdefault(row, why)
             is_degraded |= is_wide
             is_refused &= np.isnan(ends[3])
         is_refused &= bool(self._estimates)
@@ -175,7 +155,7 @@ class _Judge:
         plan, selection, query = self._plan, self._selection, self._query
         found, coverage = [], selection.coverage
         if coverage < query.min_coverage - 1e-12 and plan.channels:
-            found.append(f"coverage is {coverage:.1%}, under the {query.min_coverage:.1%} asked")
+            found.append(judging.too_thin(coverage, query.min_coverage))
         # In a list of many sensors a few are always unheard, and their own rows say so.
         # The few that LIMIT picks are the whole answer, so each must be good.
         short = [row for row, status in enumerate(table.status) if status != "ok"]
@@ -189,14 +169,15 @@ class _Judge:
             found += [f"and {len(short) - len(said)} more rows"] * (len(short) > len(said))
         if plan.headline is None and plan.is_by_sensor:
             size = len(selection.members) * (1 if plan.unit == "sensors" else len(plan.rounds))
-            if numbers["region_bound"] > (allowed := plan.row_allowance.among(size)):
-                doubt = f"{numbers['region_bound']:g}, over the {allowed:g} asked"
-                found.append(f"the bound on the number of rows is {doubt}")
+            if (bound := numbers["region_bound"]) > (allowed := plan.row_allowance.among(size)):
+                found.append(judging.too_wide(bound, allowed, "the number of rows"))
         if selection.is_cut_short:
             found.append(f"only the first {len(table):,} rows are given: add GROUP BY or LIMIT")
-        if (found or not plan.channels) and selection.readings.solved < selection.readings.areas:
-            solved = f"{selection.readings.solved} of the region's {selection.readings.areas}"
-            found.append(f"the engine had solved only {solved} areas")
+        if not plan.channels and selection.readings.solved < selection.readings.areas:
+            found.append("not every sensor's state is known")
+        found += judging.causes(
+            bool(found), selection.disputed, selection.suspects, selection.readings
+        )
         return list(dict.fromkeys(found))
 
     def _headline(self, table: Table) -> dict[str, Any]:
@@ -207,9 +188,9 @@ class _Judge:
             ends = np.array(headline, float)
         return {
             "value": ends[0],
-            "bound": _bound(ends[:3]).round(self._digits),
+            "bound": bound_of(ends[:3]),
             "region_value": ends[3],
-            "region_bound": _bound(ends[3:]).round(self._digits),
+            "region_bound": bound_of(ends[3:]),
         }
 
     def _table(self, statuses: NDArray[np.int64]) -> Table:
@@ -273,8 +254,3 @@ class _Judge:
 
 def _matches(is_sure: NDArray[np.bool_], is_likely: NDArray[np.bool_]) -> list[Match]:
     return list(np.select([is_sure, is_likely], ["surely", "probably"], "possibly").tolist())
-
-
-def _bound(ends: Floats) -> Floats:
-    with np.errstate(invalid="ignore"):
-        return np.asarray(np.maximum(ends[0] - ends[1], ends[2] - ends[0]))

@@ -1,4 +1,4 @@
-"""The container for the engine's checkpoints, letters and snapshots: a JSON head, then bytes."""
+"""A container for a field host's state: a JSON head, then bytes."""
 
 import json
 from collections.abc import Iterable

@@ -1,0 +1,197 @@
+"""Whatever is lost, late or void, all that is derived comes to agree with the deliveries."""
+
+import asyncio
+from dataclasses import replace
+from datetime import timedelta
+
+import pytest
+
+from fieldsum.engine.live import publisher, recorder
+from fieldsum.engine.live.archive import read_progress
+from fieldsum.protocol.backhaul import Delivery, Readings
+from fieldsum.query.language import parse
+from fieldsum.site.changes import MarkBad, Revoke
+from fieldsum.store.streams import DERIVED_STREAMS, STREAMS, replace_stream, stream_config
+from tests.engine.recording import POLL_S, ROUND_S
+from tests.engine.test_worker import live  # noqa: F401
+
+LATER_ROUND = 5 * 144 + 20
+PEAK = "SELECT MAX(moisture) FROM sensors LAST 3 ROUNDS"
+
+
+@pytest.fixture
+async def idle(live):  # noqa: F811
+    """Its queries end after round 5, so that days can pass without their answers."""
+    for query in live.recording.queries:
+        await live.store.queries.cancel(query.name, lambda: 6)
+    table = parse(PEAK, live.recording.site, 0, "peak").query
+    await live.store.queries.save(replace(table, until_round=6))
+    return live
+
+
+async def heard(engine, round_):
+    [table] = await engine.ask(f"SELECT AVG(moisture) FROM sensors GROUP BY ALL AT ROUND {round_}")
+    return len(table.contributors)
+
+
+async def eventually(test):
+    while not await test():
+        await asyncio.sleep(POLL_S)
+
+
+async def until_whole(engine, name, round_):
+    async def is_whole():
+        answer = (await engine.answers(name, round_))[-1]
+        return len(answer.contributors) == answer.members
+
+    await eventually(is_whole)
+
+
+async def until_sealed(engine):
+    async def is_sealed():
+        await engine.store.history.catch_up()
+        return all(
+            len(engine.store.history.files[area]) == 5 for area in engine.recording.plan.areas
+        )
+
+    engine.clock.time_s = (LATER_ROUND + 0.5) * ROUND_S
+    await eventually(is_sealed)
+
+
+async def test_a_backlog_of_days_reaches_sealed_history_and_the_standing_answers(idle):
+    async with idle.worker():
+        for round_ in range(6):
+            await idle.deliver(round_, idle.recording.west)
+        await until_sealed(idle)
+        assert 0 < await heard(idle, 3) < 120
+        for round_ in range(6):
+            await idle.deliver(round_, idle.recording.east)
+        for name in "all", "peak":
+            await until_whole(idle, name, 3)
+        assert await heard(idle, 3) == 120
+
+
+async def test_days_that_no_worker_saw_reach_the_history_and_show_as_a_hole_until_then(idle):
+    for round_ in range(6):
+        await idle.deliver(round_)
+    idle.clock.time_s = (LATER_ROUND + 0.5) * ROUND_S
+
+    async def holes():
+        return {
+            each.hole
+            for each in (await read_progress(idle.store, idle.recording.plan.areas)).values()
+        }
+
+    may_write = asyncio.Event()
+    async with idle.worker() as store:
+        add_file = store.history.add_file
+
+        async def add_later(content):
+            await may_write.wait()
+            return await add_file(content)
+
+        store.history.add_file = add_later
+        while await holes() != {0}:
+            await asyncio.sleep(POLL_S)
+        may_write.set()
+        while await holes() != {None}:
+            await asyncio.sleep(POLL_S)
+        assert await heard(idle, 3) == 120
+        await until_whole(idle, "all", 3)
+
+
+async def test_snapshots_that_are_lost_under_a_running_worker_are_made_again(idle, monkeypatch):
+    monkeypatch.setattr(recorder, "AUDIT_S", 0.2)
+    async with idle.worker():
+        await idle.play(range(6))
+        for name in DERIVED_STREAMS:
+            await replace_stream(idle.store.link, idle.config.store, name)
+        while await heard(idle, 0) + await heard(idle, 5) < 240:
+            await asyncio.sleep(POLL_S)
+        await replace_stream(idle.store.link, idle.config.store, "rounds")
+        await until_sealed(idle)
+        assert await heard(idle, 3) == 120
+
+
+async def test_revisions_that_a_worker_died_owing_are_made_by_the_next(idle, monkeypatch):
+    began = asyncio.Event()
+
+    async def never_finish(*_):
+        began.set()
+        await asyncio.Future()
+
+    monkeypatch.setattr(publisher, "_MARK_S", 0)
+    async with idle.worker():
+        for round_ in range(6):
+            await idle.deliver(round_, idle.recording.west)
+        idle.clock.time_s = 9 * ROUND_S
+        for name in "all", "peak":
+            await idle.answers(name, 5)
+        with monkeypatch.context() as patch:
+            patch.setattr(publisher.Publisher, "_revise", never_finish)
+            for round_ in range(6):
+                await idle.deliver(round_, idle.recording.east)
+            await began.wait()
+            while await heard(idle, 5) < 120:
+                await asyncio.sleep(POLL_S)
+    async with idle.worker():
+        for name, round_ in ("all", 0), ("peak", 0), ("peak", 5):
+            await until_whole(idle, name, round_)
+
+
+async def test_a_correction_revises_the_answers_that_look_back_over_it(idle):
+    site = idle.recording.site
+    start, end = (site.start + timedelta(seconds=n * ROUND_S) for n in (2, 3))
+    async with idle.worker():
+        await idle.play(range(6))
+        await idle.answers("peak", 5)
+        bad = MarkBad(name=site.names[0], channel="moisture", start=start, end=end)
+        await idle.store.site.change([bad], lambda: 6, key="mud")
+        for round_ in 2, 3, 4:
+            revised = (await idle.answers("peak", round_, revisions=2))[-1]
+            assert (revised.site_version, site.names[0] in revised.correction) == (2, True)
+    assert len(await idle.answers("peak", 5)) == 1
+
+
+def forgery(engine, round_):
+    sensors = tuple(engine.recording.plan.areas[engine.recording.east].tolist())
+    dry = Readings(0, sensors, (0,) * len(sensors), (0,) * len(sensors))
+    return Delivery(engine.recording.east, engine.recording.west, round_, (dry,))
+
+
+async def test_readings_from_the_future_are_refused_for_good(idle):
+    async with idle.worker():
+        await idle.play([0])
+        await idle.store.deliveries.add([forgery(idle, 4)])
+        await idle.play([1])
+    async with idle.worker():
+        for round_ in range(2, 6):
+            await idle.deliver(round_)
+        idle.clock.time_s = 9 * ROUND_S
+        assert (await idle.answers("east", 4))[-1].status == "ok"
+        await until_sealed(idle)
+        assert await heard(idle, 4) == 120
+
+
+@pytest.mark.parametrize("is_sealed", [False, True])
+async def test_revoking_a_base_revises_what_it_sent(idle, is_sealed):
+    site, west = idle.recording.site, idle.recording.west
+    async with idle.worker():
+        await idle.play(range(6))
+        await idle.store.deliveries.add(
+            [forgery(idle, 3), Delivery(idle.recording.east, west, 5, closes_round=True)]
+        )
+        assert "contradict" in (await idle.answers("east", 3, revisions=2))[1].reason
+        if is_sealed:
+            await until_sealed(idle)
+        await idle.store.site.change(
+            [Revoke(name=site.names[west], start=site.start)], lambda: 6, key="stolen"
+        )
+        await until_whole(idle, "east", 3)
+        assert (await idle.answers("east", 3))[-1].status == "ok"
+        revised = (await idle.answers("west", 3, revisions=2))[-1]
+        assert (revised.status, "revoke" in revised.correction) == ("refused", True)
+
+
+def test_no_member_can_expire_anything_by_its_own_clock(config):
+    assert not any(stream_config(config.store, name).get("max_age") for name in STREAMS)
