@@ -33,7 +33,7 @@ bench: install
 	$(BIN)/python -m benchmarks.engine_round
 	$(BIN)/python -m benchmarks.replay_cost
 
-# A cluster for each seed, side by side: 53 faults each, in about twenty minutes.
+# A cluster for each seed, side by side: 56 faults each, in about twenty minutes.
 SEEDS ?= 1
 chaos: install
 	$(BIN)/python -m chaos $(SEEDS)

@@ -13,7 +13,7 @@ from chaos.truth import Truth
 _KEPT_QUERIES = 3
 """A writer cancels its oldest beyond these."""
 _MARK_STEP = 1e-5
-_AUDITED_AT_ONCE = 16
+_AUDITED_AT_ONCE, _ROUNDS_ASKED = 16, 24
 
 
 @dataclass
@@ -163,6 +163,15 @@ async def audit(session: Session) -> None:
         cursor = await session.listen(cursor, [], for_s=None, until=end)
     await session.get("/v1/site/versions")
     await session.get("/v1/queries")
+
+
+async def audit_history(session: Session, truth: Truth, last_round: int) -> None:
+    """Ask how many of each basin were heard in each round, once the service says it has no hole."""
+    await session.get("/healthz")
+    for channel, first in itertools.product(truth.readings, range(0, last_round, _ROUNDS_ASKED)):
+        rounds = f"BETWEEN ROUND {first} AND ROUND {min(first + _ROUNDS_ASKED, last_round) - 1}"
+        sql = f"SELECT basin, round, MAX({channel}) FROM sensors GROUP BY basin, round {rounds}"
+        await session.send("POST", "/v1/ask", body={"sql": sql})
 
 
 def _whole_history(session: Session, name: str) -> Awaitable[Exchange]:

@@ -162,6 +162,16 @@ class Cluster:
         client_ports = frozenset(member["port"] for member in self._members.values())
         return self._wires.cut(Cut(member, lambda: self._pids(member), client_ports))
 
+    async def empty_stream(self, name: str) -> None:
+        async def is_emptied() -> bool:
+            with suppress(OSError, nats.errors.Error):
+                reply = await self._ask_nats(self.roles["store"][0], f"STREAM.PURGE.{name}")
+                return bool(reply.get("success"))
+            return False
+
+        if not await until(is_emptied, 10 * _PROBE_S):
+            raise ChaosError(f"the stream {name} could not be emptied")
+
     async def leaders(self) -> list[str]:
         """The member that leads each stream, in the order of the streams' names."""
         streams = await self._streams(self.roles["store"][0])
@@ -210,27 +220,29 @@ class Cluster:
 
     async def _streams(self, member: str) -> list[Json]:
         """As NATS itself sees them through this member. None, if it does not know them all."""
-
-        async def ignore(_: Exception) -> None:
-            pass
-
         with suppress(OSError, nats.errors.Error):
-            client = await nats.connect(
-                f"nats://{self._inner_host}:{self._members[member]['port']}",
-                user="operator",
-                password=self._password,
-                allow_reconnect=False,
-                connect_timeout=_PROBE_S,
-                error_cb=ignore,
-            )
-            try:
-                message = await client.request("$JS.API.STREAM.LIST", timeout=_PROBE_S)
-            finally:
-                await client.close()
-            listing = json.loads(message.data)
+            listing = await self._ask_nats(member, "STREAM.LIST")
             if listing.get("streams") and not listing.get("missing"):
                 return sorted(listing["streams"], key=lambda stream: stream["config"]["name"])
         return []
+
+    async def _ask_nats(self, member: str, request: str, body: bytes = b"") -> Json:
+        async def ignore(_: Exception) -> None:
+            pass
+
+        client = await nats.connect(
+            f"nats://{self._inner_host}:{self._members[member]['port']}",
+            user="operator",
+            password=self._password,
+            allow_reconnect=False,
+            connect_timeout=_PROBE_S,
+            error_cb=ignore,
+        )
+        try:
+            message = await client.request(f"$JS.API.{request}", body, timeout=_PROBE_S)
+        finally:
+            await client.close()
+        return dict(json.loads(message.data))
 
     def _group(self, role: str) -> int | None:
         with suppress(FileNotFoundError, ValueError):

@@ -179,6 +179,24 @@ async def worst_power_cut_of_all(scene: Scene) -> None:
     await _stop_everything(scene, disks.lose_unsynced_writes, disks.empty_rewritten_streams)
 
 
+async def emptied_snapshots(scene: Scene) -> None:
+    """Every member loses the snapshots, while the engines that made them run on."""
+    await scene.cluster.empty_stream("rounds")
+
+
+async def all_engines_down(scene: Scene) -> None:
+    await scene.hold(*map(scene.cluster.down, scene.cluster.roles["engine"]))
+
+
+async def engines_die_in_a_backlog(scene: Scene) -> None:
+    """A base is cut off, and the engines lose power while they work through what it held back."""
+    cluster = scene.cluster
+    async with cluster.cut_off(scene.chance.choice(cluster.roles["base"])):
+        await asyncio.sleep(_TEMPTATION_S + scene.down_s)
+    await asyncio.sleep(scene.chance.uniform(0.5, 3))
+    await all_engines_down(replace(scene, down_s=0))
+
+
 async def _stop_everything(scene: Scene, *spoilers: Callable[[Path], None]) -> None:
     cluster = scene.cluster
     roles = [role for kind in ("store", "engine", "api", "base") for role in cluster.roles[kind]]

@@ -10,7 +10,7 @@ from random import Random
 
 import httpx
 
-from chaos.clients import STAFF, Habit, Office, audit, write
+from chaos.clients import STAFF, Habit, Office, audit, audit_history, write
 from chaos.cluster import Cluster, fieldsum, until
 from chaos.drills import Scene, take_copy
 from chaos.record import ADMIN, AUDITOR, Fault, Recorder
@@ -76,6 +76,9 @@ async def run(trial: Trial, folder: Path, say: Callable[[str], None]) -> None:
             for client in clients:
                 client.cancel()
             # If the audit cannot finish, the checks will say what is missing.
+            with suppress(TimeoutError):
+                history = audit_history(auditor, office.truth, timeline.last_round)
+                await asyncio.wait_for(history, _AUDIT_S)
             with suppress(TimeoutError):
                 await asyncio.wait_for(audit(auditor), _AUDIT_S)
 

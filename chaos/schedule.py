@@ -56,6 +56,9 @@ _COMPOUND: list[Drill] = [
     drills.worst_power_cut_of_all,
     changes.change_in_a_power_cut,
     drills.melee,
+    drills.emptied_snapshots,
+    drills.all_engines_down,
+    drills.engines_die_in_a_backlog,
 ]
 _DEAFENING: list[Drill] = [
     drills.blackout,

@@ -9,7 +9,7 @@ from fieldsum.recovery import prediction, rebuilding
 
 def textbook_risk() -> None:
     """Spend the whole stated risk: 1.96 standard deviations at 95%."""
-    selection.RISK_MARGIN = selection.CELL_MARGIN = 1
+    selection.RISK_MARGIN = 1
 
 
 def no_worst_case() -> None:

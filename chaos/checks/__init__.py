@@ -33,4 +33,5 @@ TIMELINESS: list[Check] = [
     service.answers_come_within_two_rounds,
     service.delayed_readings_are_not_lost,
     site.corrections_reach_the_past,
+    answers.history_and_answers_agree,
 ]

@@ -1,5 +1,6 @@
 """Each answer is owed, says what it rests on, and is as right as it claims."""
 
+import re
 from collections import defaultdict
 from collections.abc import Iterator
 from math import isclose
@@ -8,7 +9,7 @@ from typing import Any
 import numpy as np
 
 from chaos.checks.evidence import Evidence, Revision
-from chaos.record import Json
+from chaos.record import AUDITOR, Json
 
 _NUMBERS = ("value", "bound", "region_value", "region_bound")
 _FLOAT32_ERROR = 1e-6
@@ -47,6 +48,29 @@ def no_contributor_counts_twice(evidence: Evidence) -> Iterator[str]:
             yield f"{revision} has contributors that are not members: {sorted(strangers)}"
         if answer["members"] != len(members):
             yield f"{revision} miscounts its members"
+
+
+def history_and_answers_agree(evidence: Evidence) -> Iterator[str]:
+    """Neither has lost a reading that the other has. A revision may follow the question."""
+    heard: dict[tuple[str, int], dict[str, int]] = defaultdict(dict)
+    asks = evidence.replies("POST", "/v1/ask")
+    for ask in (each for each in asks if each.client == AUDITOR):
+        for row in _rows(ask.reply["answers"][0]):
+            round_ = ask.reply["queries"][0]["channel"], row["cells"]["round"]
+            heard[round_][row["cells"]["basin"]] = row["contributors"]
+    if not heard:
+        yield "the history could not be read back"
+    for revision in {each[:2]: each for each in evidence.published}.values():
+        query, answer = evidence.queries.get(revision.query), evidence.published[revision]
+        if not query or not heard or revision.round >= evidence.timeline.last_round:
+            continue
+        if query["aggregate"] != "map" and "INSIDE" not in query["sql"]:
+            basins = heard[query["channel"], revision.round]
+            named = re.findall("'(.*?)'", query["sql"]) or basins
+            count = sum(basins.get(basin, 0) for basin in named)
+            is_newer = evidence.first_seen_s[revision] > asks[0].sent_s
+            if count > answer["contributors"] or (count < answer["contributors"] and not is_newer):
+                yield f"{revision} has {answer['contributors']} readings, and the history {count}"
 
 
 def bounds_hold(evidence: Evidence) -> Iterator[str]:

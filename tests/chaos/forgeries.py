@@ -76,6 +76,17 @@ def change_a_query(evidence):
     listing(evidence)[0] = listing(evidence)[0] | {"max_error": 1234}
 
 
+@trips(answers.history_and_answers_agree)
+def leave_a_gap_in_the_history(evidence):
+    evidence.replies("POST", "/v1/ask")[0].reply["answers"][0]["table"] = None
+
+
+@trips(answers.history_and_answers_agree)
+def never_revise_for_a_backlog(evidence):
+    for revision, answer in evidence.published.items():
+        answer["contributors"] -= revision.query == WIDEST
+
+
 @trips(queries.cancellations_stick)
 def revive_a_query(evidence):
     cancelled = evidence.replies("DELETE", "/v1/queries/.*")[0].reply

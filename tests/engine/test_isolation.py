@@ -79,10 +79,9 @@ def test_a_statement_that_would_take_long_to_compile_is_refused(condition):
 
 async def test_a_damaged_snapshot_stops_no_answer(live):  # noqa: F811
     await live.store.fields.put(f"{live.recording.west}.0.0", b"damaged")
-    live.clock.time_s = 20 * 600
-    await live.deliver(20)
+    await live.deliver(17)
     async with live.worker():
-        assert (await live.answers("all", 20))[0].status == "ok"
+        assert (await live.answers("all", 17))[0].status == "ok"
 
 
 async def test_a_query_that_could_not_be_read_back_is_never_saved(store):

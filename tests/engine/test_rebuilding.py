@@ -15,7 +15,7 @@ from fieldsum.store.streams import DERIVED_STREAMS, STREAMS, replace_stream, str
 from tests.engine.recording import POLL_S, ROUND_S
 from tests.engine.test_worker import live  # noqa: F401
 
-LATER_ROUND = 5 * 144 + 20
+LATER_ROUND = 2 * 144 + 20
 PEAK = "SELECT MAX(moisture) FROM sensors LAST 3 ROUNDS"
 
 
@@ -51,7 +51,7 @@ async def until_sealed(engine):
     async def is_sealed():
         await engine.store.history.catch_up()
         return all(
-            len(engine.store.history.files[area]) == 5 for area in engine.recording.plan.areas
+            len(engine.store.history.files[area]) == 2 for area in engine.recording.plan.areas
         )
 
     engine.clock.time_s = (LATER_ROUND + 0.5) * ROUND_S

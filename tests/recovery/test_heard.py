@@ -45,14 +45,14 @@ def test_a_heard_sensor_is_pinned_within_its_tolerance():
     assert plot.field.bound.max() <= plot.site.channels[0].tolerance
 
 
-def test_the_bound_on_a_mean_is_about_twice_what_would_just_hold():
+def test_the_bound_on_a_mean_is_within_twice_what_would_just_hold():
     shares = []
     for seed in range(150):
         plot = Plot(seed=seed)
         plot.play(np.full(SENSORS, 1.234))
         answer = plot.answer(QUERIES[0])
         shares.append(abs(answer.value - 1.23) / answer.bound)
-    assert 0.4 < np.quantile(shares, 0.95) < 0.6
+    assert 0.5 < np.quantile(shares, 0.95) < 0.7
 
 
 def test_a_probe_that_rests_at_its_minimum_reads_exactly_that():

@@ -178,7 +178,7 @@ def test_a_site_may_declare_how_far_and_how_fast_the_water_rises():
     plot = Plot(channel=replace(LEVEL, surge=3.0, surge_s=12 * 600))
     plot.rest(60, loss=0)
     drown(plot, np.arange(25), 4)
-    assert plot.field.bound[:25] == pytest.approx(1.2, abs=0.2)
+    assert np.median(plot.field.bias[:25]) == pytest.approx(1.0, abs=0.15)
 
 
 @pytest.mark.parametrize("calm_rounds", [0, 144])

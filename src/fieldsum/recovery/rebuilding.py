@@ -161,7 +161,8 @@ def rebuild(
 
     kinds = [heard, failed, probes.fitted & is_disputed, silent & is_suspect]
     state = np.select(kinds, [State.HEARD, State.FAILED, State.DISPUTED, State.SUSPECT])
-    present = np.where(silent, chance_of_reading(silent, round_, anchors, states_in), 1.0)
+    known = [each for each in anchors if each <= last_round[silent].max(initial=-1)]
+    present = np.where(silent, chance_of_reading(silent, round_, known, states_in), 1.0)
     numbers = value.clip(lower, upper), lower, upper, sigma, shared, bias, present
     value, lower, upper, sigma, shared, bias, present = np.where(probes.fitted, numbers, np.nan)
     last = np.where(heard, np.nan, last)

@@ -156,10 +156,11 @@ def _answer(
     ends[:, rows["cell"]] = rows["ends"].T
     ends[:3, rows["cell"][~heard]] = np.nan
     bounds = judging.bound_of(ends[:3]), judging.bound_of(ends[3:])
-    # NaN compares false with every limit, so it would otherwise pass as "ok". Only a map's cell
-    # may have no number, and only if none of its probes gave a reading.
-    has_ends = ~np.isnan(ends[4]) | np.isin(np.arange(region.cell_count), rows["cell"][heard])
-    widest = float(np.max([*bounds[0][rows["cell"][heard]], *bounds[1][has_ends]]))
+    # NaN compares false with every limit, so it would otherwise pass as "ok".
+    if not np.isfinite(np.array(bounds)[:, rows["cell"][heard]]).all():
+        return replace(answer, reason="the estimate is not finite")
+    # A map's cell has no ends only if none of its probes gave a reading.
+    widest = float(np.max([np.nanmax(bounds[0]), *bounds[1][~np.isnan(ends[4])]]))
     contributors = Contributors.of(np.concatenate(list(rows["ids"][heard])))
     shortfalls = []
     if not (coverage := len(contributors) / len(region)) >= query.min_coverage - 1e-12:

@@ -29,10 +29,10 @@ from fieldsum.site import Site
 from fieldsum.site.history import SiteHistory
 
 ENDS = ("low", "mid", "high")
-RISK_MARGIN, CELL_MARGIN = 100, 10
+RISK_MARGIN = 100
 """A dither is fixed and a dead sensor stays dead, so an error can last for days. A bound that
-missed one time in 20 would miss all day for one query in 20. So the risk is divided by the first of
-these, or for a map by the second for each cell. See journal/one-evaluator.md."""
+missed one time in 20 would miss all day for one query in 20. So the risk is divided by this, and a
+map's again by its number of cells. See journal/one-evaluator.md."""
 DOUBTS = tuple(f"count(*) FILTER (WHERE {name}) AS {name}" for name in ("disputed", "suspect"))
 _RECORD_RISK = 0.05
 """A record's ends are made for answers that may miss so often."""
@@ -131,7 +131,7 @@ def prepare(
 
 def risks(confidence: NDArray[np.float64], cells: ArrayLike) -> Columns:
     """The columns that say how wide a bound must be, for members of answers with so many cells."""
-    margin = np.maximum(RISK_MARGIN, CELL_MARGIN * np.asarray(cells))
+    margin = RISK_MARGIN * np.asarray(cells)
     # Past 95%, an unheard reading's ends move out as an exponential tail would have them.
     widening = np.maximum(np.log(1 - confidence) / math.log(_RECORD_RISK), 1).round(6)
     return {"deviations": -ndtri((1 - confidence) / (2 * margin)), "widening": widening}

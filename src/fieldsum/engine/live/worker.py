@@ -1,6 +1,7 @@
 """A live engine worker: it runs its share of the areas, and keeps nothing of its own."""
 
 import asyncio
+import sys
 from collections import deque
 from collections.abc import Awaitable, Callable, Collection
 from concurrent.futures import ThreadPoolExecutor
@@ -26,6 +27,8 @@ from fieldsum.store.link import insist
 _RETRY_S, _SEAL_EVERY_S = 0.5, 1.0
 _HANDOVER_ROLL_CALLS = 6
 """An area is kept for this long after its own worker is back, which has yet to load it."""
+_SWITCH_S = 0.0005
+"""A thread that rebuilds a day gives way so soon to one that answers the present."""
 _THREADS = 1024
 """More than there are lanes and areas, so that none waits for a thread. Idle ones cost little."""
 
@@ -134,6 +137,7 @@ def serve(config: Config, index: int) -> None:
             await Worker(config, index, store, plan).run()
 
     log_plainly()
+    sys.setswitchinterval(_SWITCH_S)
     # More cores are used by running more workers.
     with threadpool_limits(1):
         run_until_signalled(work())

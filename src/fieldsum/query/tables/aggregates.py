@@ -21,7 +21,8 @@ from fieldsum.query.tables.intervals import (
 
 _FAR = 1e18
 """Stands in for infinity in a quantile, which would interpolate that to NaN."""
-_SURELY_PRESENT = 0.99
+_SURELY_PRESENT, _LEAST_ABSENCE = 0.99, 0.1
+"""A probe that may be absent at all gets so large a chance of it that a bound covers the event."""
 _DEVIATIONS = "any_value(deviations)"
 """How many standard deviations make a bound at the confidence that was asked."""
 _END_VARIANCES = 16
@@ -96,7 +97,8 @@ def _averaged_out(of: Term, noise: Noise, rows: Term, is_mean: bool) -> Term:
         # A probe that turns out to have failed takes away its reading, or its distance from the
         # mean.
         centre = f"avg({of.mid}){where}" if is_mean else "0"
-        sums = (weighted(f"(1 - {noise.present}) * pow({of.mid}, {n})") for n in range(3))
+        least = f"{_LEAST_ABSENCE} * ({noise.present} <= {_SURELY_PRESENT})::INT"
+        sums = (weighted(f"greatest(1 - {noise.present}, {least}) * pow({of.mid}, {n})") for n in range(3))
         own += " + greatest({c} * ({c} * {} - 2 * {}) + {}, 0)".format(*sums, c=centre)
         shared = f" + pow({weighted(noise.shared)}, 2)"
 
