@@ -26,10 +26,13 @@ and are not in this repository. `fieldsum example` writes worlds of our own in t
 - [Refreshing a branch](refreshing-a-branch.md): sending whole values again without choking the path, and overload.
 - [Choosing the quantiser's cell](choosing-the-cell.md): twice the tolerance, and cut where counts need it.
 - [Bounding the unheard](bounding-the-unheard.md): one calibrated prediction and one worst case, against five rivals.
+- [Who is a suspect](who-is-a-suspect.md): four tests with no memory, and what they cost in useful answers.
 - [What the literature offers on sparse projections and recovery](what-the-literature-offers.md): nine lines of work, and what became of each here.
 
 ## The engine
 
+- [One evaluator](one-evaluator.md): why the SQL stayed and the partials went, and what a round now costs.
+- [Deriving it all from the deliveries](deriving-from-deliveries.md): no checkpoints, no age limits, and no revision kept in memory.
 - [One engine for each area, and no locks](one-engine-for-each-area.md): any worker may propose an answer, and the store decides.
 - [When a round closes](when-a-round-closes.md): on the base's word, or just before the round ends.
 - [Whose clock to believe](whose-clock-to-believe.md): workers take the time from most of the store's members.

@@ -1,5 +1,7 @@
 # Bounding the unheard
 
+*The prediction stands. The worst case has since [been replaced](who-is-a-suspect.md), and is at commit 66d9e9d.*
+
 **The problem.** Heard sensors are now known to their tolerance, so all the doubt is in the few that are not
 heard. The first design had about seventeen separate widenings for them. It still said `ok` with 45 gauges under
 water, and gave means a bound of 1.9 when a fifth of the sensors had died in calm weather.

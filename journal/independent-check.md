@@ -44,8 +44,8 @@ at cddcc65 and bf93c69, with no 500 and no access gained; and the tutorial from 
 | A table with no natural unit has no default limit on its error, and was `ok` at 46 ± 26. | its author reports a fix; not tried again |
 | A base that is down for a second can lose its whole round: 0 of 500 were heard, and never revised. The answer is an honest refusal. | now documented |
 | An answer published just as a correction lands can name the old site version and count the new one's members. All 8 were then revised. It was seen again at 04cd705. | open |
-| A save that is followed at once by a loss of quorum stays in the audit log with no target, and outcome `unknown`. | open |
-| A table asked in a site's first round can be refused for "round -1". 150 headers get a closed connection, not 431. A count over 1e308 is saved, and then refused with a traceback in every round. | open |
+| A save that is followed at once by a loss of quorum stays in the audit log with no target, and outcome `unknown`. | mended |
+| A table asked in a site's first round can be refused for "round -1". 150 headers get a closed connection, not 431. A count over 1e308 is saved, and then refused with a traceback in every round. | mended |
 
 ### Tests that their authors had changed
 

@@ -1,5 +1,7 @@
 # One engine for each area, and no locks
 
+*Partials, letters and checkpoints have since [been removed](deriving-from-deliveries.md), and are at commit 66d9e9d.*
+
 **The problem.** Any worker must take over any area within seconds. Two workers, or a paused one that
 wakes, must never publish different content under one revision. Some queries span 200 areas.
 

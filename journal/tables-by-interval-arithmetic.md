@@ -1,5 +1,7 @@
 # Tables by interval arithmetic
 
+*Since replaced in part by [one evaluator](one-evaluator.md). The benchmark named here is at commit 66d9e9d.*
+
 **The problem.** A duty hydrologist typed 58 statements without the manual, and 15 were answered. Each
 aggregate had its own partial and its own bound, so every new form (a second column, `OR`, `<`, a top ten)
 needed new statistics. And `GROUP BY basin` became 35 queries, none of which had the name that was given.

@@ -45,7 +45,8 @@ def test_pages_of_history_join_up(http, limit, revisions, round_3):
 
 def test_a_period_includes_its_start_and_not_its_end_in_any_time_zone(http, served):
     day = f"{served.site.start:%Y-%m-%d}"
-    period = {"start": f"{day}T00:10", "end": f"{day}T01:30+01:00"}
+    # The first is local: the site's clocks are an hour ahead of UTC.
+    period = {"start": f"{day}T01:10", "end": f"{day}T00:30Z"}
     page = http.get("/v1/queries/mean/answers", params=period).json()
     assert identities(page) == [(1, 1), (2, 1)]
 

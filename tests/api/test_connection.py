@@ -76,6 +76,13 @@ async def test_a_client_that_makes_the_server_hold_too_much_is_dropped(server, f
         writer.transport.abort()
 
 
+async def test_a_whole_request_with_too_many_headers_is_told_so(server):
+    reader, writer = await asyncio.open_connection(server.config.host, server.config.port)
+    writer.write(GET[:-2] + b"A: a\r\n" * 150 + b"\r\n")
+    assert b" 431 " in await reader.readline()
+    writer.transport.abort()
+
+
 async def test_a_long_body_does_not_count_as_headers(server):
     reader, writer = await asyncio.open_connection(server.config.host, server.config.port)
     writer.write(POST.replace(b"9", b"200000") + bytes(200_000))

@@ -11,7 +11,6 @@ import httpx
 import pytest
 
 from fieldsum.api.app import create_app
-from fieldsum.api.routes import questions
 from fieldsum.api.service import Service
 from fieldsum.clock import Clock
 from fieldsum.config import Limits
@@ -120,7 +119,7 @@ async def test_a_subscriber_whose_read_ran_ahead_of_its_server_gets_nothing_twic
 
 async def test_a_flood_of_questions_about_the_past_fails_no_save(start, monkeypatch):
     server = await start()
-    monkeypatch.setattr(questions, "answer_past", lambda *_, **__: asyncio.Future())
+    monkeypatch.setattr(server.service.history, "plain", lambda *_, **__: asyncio.Future())
     asked = [asyncio.create_task(server.http.post("/ask", json=SQL)) for _ in range(70)]
     try:
         await until(lambda: sum(t.done() for t in asked) >= 70 - Limits().computations // 2)

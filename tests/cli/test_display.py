@@ -19,9 +19,19 @@ def shown(**changes):
 
 @given(st.floats(-1e4, 1e4), st.just(0.0) | st.floats(1e-6, 1e3))
 def test_a_printed_interval_always_holds_the_published_one(value, bound):
-    line = shown(region_value=value, region_bound=bound)
+    line = shown(
+        region_value=value,
+        region_bound=bound,
+        region_lower=value - bound,
+        region_upper=value + bound,
+    )
     middle, half = map(float, re.search(r"(\S+) ± (\S+)", line).groups())
     assert abs(middle - value) + bound <= half + 1e-6
+
+
+def test_a_figure_that_may_be_far_off_one_way_is_shown_with_its_ends():
+    line = shown(region_value=161.0, region_bound=680.0, region_lower=109.0, region_upper=841.0)
+    assert "161 (109 to 841)" in line
 
 
 def test_a_map_is_shown_by_its_range_and_its_widest_bound():

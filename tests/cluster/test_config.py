@@ -12,6 +12,13 @@ from tests.store.running import make_config
 EXAMPLE = ROOT / "deploy" / "fieldsum.toml"
 
 
+def test_a_config_from_before_deliveries_were_kept_for_good_is_still_read(tmp_path):
+    (path := tmp_path / "old.toml").write_text(
+        EXAMPLE.read_text().replace("derived_days", "raw_days")
+    )
+    assert load_config(path).store.derived_days == 30
+
+
 def test_the_shipped_config_names_every_role_and_the_slow_starters_come_before_the_bases():
     assert " ".join(map(str, roles(load_config(EXAMPLE)))) == (
         "store-0 store-1 store-2 engine-0 engine-1 api-0 api-1 base-6000 base-6001"

@@ -8,22 +8,28 @@ import asyncio
 import json
 import subprocess
 import tarfile
+from dataclasses import replace
 from pathlib import Path
 
 import httpx
+import numpy as np
 import pytest
 
 from fieldsum.client import Client
 from fieldsum.cluster import upgrade as upgrading
 from fieldsum.config import load_config, read_config, save_config
+from fieldsum.engine.answers.columns import to_parquet
 from fieldsum.formats import FIRST, STORED, FormatError
 from fieldsum.ports import free_ports
+from fieldsum.protocol.backhaul import Delivery, Readings
 from fieldsum.station.journal import journal_path
 from fieldsum.store import Store
 from fieldsum.store.backup import BackupError, back_up, restore_from
+from fieldsum.store.log import Log
 from tests.cluster.system import TOKEN, System
 from tests.cluster.test_up import refusal
 from tests.command import FIELDSUM
+from tests.engine.recording import recording
 from tests.store.running import PATIENCE_S, QUERY, running_store, until
 
 
@@ -126,6 +132,28 @@ async def test_a_running_store_is_upgraded_in_place_once_its_users_have_stopped(
         assert await engine.health.get("9") is None
         assert await engine.queries.all() == [QUERY]
     assert len(list(config.data.glob("backups/before-*/manifest.json"))) == 1
+
+
+async def test_readings_that_only_an_old_history_file_has_become_deliveries(config, store):
+    site = recording().site
+    channel, area = site.channels[0], recording().west
+    await store.site.install(site)
+    await store.deliveries.add([kept := Delivery(area, area, 1, (Readings(0, (3,), (8,), (15,)),))])
+    parts = {
+        "value": [1.15] * 3,
+        "bound": [0.35] * 3,
+        "heard": [True, True, False],
+        "failed": [False] * 3,
+    }
+    columns = {"sensor": [3] * 3, "round": [0, 1, 2], "silent_rounds": [0, 0, 1]}
+    columns |= {f"{channel.name}_{part}": values for part, values in parts.items()}
+    digest = await store.history.add_file(to_parquet({k: np.array(v) for k, v in columns.items()}))
+    listing = {"day": 0, "files": {area: [digest, 2]}, "first_round": 0}
+    await Log(store.link, "history").extend("days", json.dumps(listing).encode(), None)
+    await store.set_formats(STORED | {"history": FIRST})
+    save_config(config, path := config.data / "fieldsum.toml")
+    await upgrading.upgrade(path, None, print)
+    assert await store.deliveries.between(area, 0, 9) == [kept, replace(kept, round=0)]
 
 
 @pytest.mark.parametrize("newer", [{"answers": STORED["answers"] + 1}, {"holograms": 1}])

@@ -85,7 +85,7 @@ def test_a_site_is_changed_and_corrected_while_it_runs(folder, monkeypatch):
         retired_round = client.site_versions()[-1].from_round
         assert awaited(client, "moisture-b01", retired_round).members == first.members - 1
 
-        site("mark-bad", bad_name, "moisture", "--from", "2027-03-01T00:30", "--reason", "mud")
+        site("mark-bad", bad_name, "moisture", "--from", "2027-03-01T01:30", "--reason", "mud")
         revised = awaited(client, "moisture-b01", 3, lambda answer: answer.correction)
         assert bad_name in revised.correction
         assert "mud" in revised.correction
@@ -96,7 +96,7 @@ def test_a_site_is_changed_and_corrected_while_it_runs(folder, monkeypatch):
         assert not client.revisions("moisture-b01", 2)[-1].correction
         assert "mud" in site("log")
 
-        site("calibrate", gone_name, "moisture", "--offset", 20, "--from", "2027-03-01T00:30")
+        site("calibrate", gone_name, "moisture", "--offset", 20, "--from", "2027-03-01T01:30")
         again = awaited(client, "moisture-b01", 3, lambda answer: answer.site_version == 4)
         shift = 20 / again.contributors
         assert again.value == pytest.approx(revised.value + shift, abs=0.01)

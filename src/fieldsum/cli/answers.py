@@ -136,19 +136,26 @@ def _cells(answer: AnswerRow, zone: tzinfo) -> tuple[str, str, str, str, str, Te
         status.append(f" (corrected: {answer.correction})", "cyan")
     region = _estimate(answer.region_value, answer.region_bound, answer.unit)
     heard = f"{answer.contributors}/{answer.members}"
+    ends = answer.region_value, answer.region_lower, answer.region_upper
     if answer.table and isinstance(answer.region_value, list):
         region = f"{len(answer.table.rows)} row" + "s" * (len(answer.table.rows) != 1)
-    elif answer.table:
-        ends = answer.region_value, answer.region_lower, answer.region_upper
+    elif answer.table or (
+        isinstance(answer.region_value, float) and _is_lopsided(*map(_known, ends))
+    ):
         region = (
             f"{_interval(*(_known(end)[0] if _known(end) else None for end in ends))} {answer.unit}"
         )
-    elif answer.gauges:
+    if answer.gauges and not answer.table:
         likeliest = sorted(answer.gauges, key=lambda g: -(g.probability or 0))[:_GAUGES_SHOWN]
         region += ": " + ", ".join(f"{g.name} {g.probability:.0%}" for g in likeliest)
         region += ", …" if len(answer.gauges) > _GAUGES_SHOWN else ""
     time: datetime = answer.time.astimezone(zone)
     return answer.query, f"{time:%Y-%m-%d %H:%M %Z}", str(answer.revision), region, heard, status
+
+
+def _is_lopsided(value: list[float], lower: list[float], upper: list[float]) -> bool:
+    near, far = sorted((value[0] - lower[0], upper[0] - value[0]))
+    return far > _LOPSIDED * near
 
 
 def _places(bound: float) -> int:

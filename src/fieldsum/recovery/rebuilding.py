@@ -16,7 +16,7 @@ UNHEARD, FAILED = 0, -1
 """In place of an interval's width."""
 LONGEST_MEMORY_ROUNDS = 4_096
 """A sensor that has been silent for longer is predicted as if it had never been heard."""
-END_DEVIATIONS, END_JUMP_RISK = 4.0, 3e-4
+END_DEVIATIONS, END_JUMP_RISK = 4.0, 1e-3
 """An unheard reading's ends are wide enough that a maximum over many of them still holds."""
 PERSISTENCE_ROUNDS = 6
 """Where nothing can be predicted, a reading stands as the estimate for so long."""

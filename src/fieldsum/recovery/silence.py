@@ -11,12 +11,14 @@ So nothing is remembered, and time alone clears no suspicion. See journal/who-is
 from collections.abc import Sequence
 
 import numpy as np
+from scipy.sparse import coo_array
+from scipy.sparse.csgraph import connected_components
 from scipy.spatial import KDTree
 from scipy.special import ndtr, pdtrc
 
 from fieldsum.recovery.arrays import Flags, Floats, Ints
 
-MOVING_ROUNDS, TOGETHER_ROUNDS = 2, 3
+MOVING_ROUNDS, LEAST_ROUNDS = 2, 3
 """How long a silence must last to count. A shorter one is usually a lost frame, and the fourth
 promise allows two rounds."""
 PATCH_NEIGHBOURS = 5
@@ -43,14 +45,13 @@ def suspects(
     or -1 if it never was, and `earlier` has the same for some rounds of the last day.
     """
     is_suspect = was_moving & (age >= MOVING_ROUNDS)
-    if len(silent := np.flatnonzero(age >= TOGETHER_ROUNDS)):
+    if len(silent := np.flatnonzero(age >= LEAST_ROUNDS)):
         ranks = range(1, min(BRANCH_NEIGHBOURS, len(age)) + 1)
         near = KDTree(places[:, :2]).query(places[silent, :2], ranks)[1]
         is_suspect[_in_patches(age, silent, near)] = True
-        branch = (age[near] == age[silent, None]).sum(axis=1).clip(1)
-        weight = np.where(age[silent] < REPAIR_ROUNDS, 1 / branch, 1) * has_probe[silent]
+        weight = _weights(age, silent, near, has_probe)
         usual = max(LEAST_USUAL_SHARE * has_probe.sum(), 0.1)
-        ages = [each[has_probe & (each >= TOGETHER_ROUNDS)] for each in earlier]
+        ages = [each[has_probe & (each >= LEAST_ROUNDS)] for each in earlier]
         is_suspect[silent] |= _in_bursts(age[silent], weight, ages, usual)
         if _lie_low(places[has_probe, 2], age[has_probe] >= REPAIR_ROUNDS):
             is_suspect[silent] = True
@@ -59,10 +60,18 @@ def suspects(
 
 def _in_patches(age: Ints, silent: Ints, near: Ints) -> Ints:
     """Return those of the `silent` that are in the core of a patch, or on its rim."""
-    is_with = (age[near] > 0) & (np.abs(age[near] - age[silent, None]) <= COHORT_ROUNDS)
+    is_with = (age[near] >= LEAST_ROUNDS) & (np.abs(age[near] - age[silent, None]) <= COHORT_ROUNDS)
     is_core = np.zeros(len(age), bool)
     is_core[silent] = is_with[:, : PATCH_NEIGHBOURS + 1].all(axis=1)
     return np.asarray(silent[(is_with & is_core[near]).any(axis=1)])
+
+
+def _weights(age: Ints, silent: Ints, near: Ints, has_probe: Flags) -> Floats:
+    """Weigh the `silent` probes so that a branch which may yet be repaired counts as one."""
+    rows, ranks = np.nonzero((age[near] == age[silent, None]) & (age[near] < REPAIR_ROUNDS))
+    links = np.ones(len(rows)), (rows, np.searchsorted(silent, near[rows, ranks]))
+    branch = connected_components(coo_array(links, (len(silent),) * 2), directed=False)[1]
+    return np.asarray(has_probe[silent] / np.bincount(branch, has_probe[silent])[branch].clip(1))
 
 
 def _in_bursts(ages: Ints, weight: Floats, earlier: Sequence[Ints], least: float) -> Flags:

@@ -70,7 +70,8 @@ export function intervalText(
 
 /** A figure of a query's, as its value and its bound: `["24.97", "± 0.50"]`. */
 export function partsOf(query, { value, bound, lower, upper }) {
-  if (!query.columns) return plusMinus(value, bound, placesFor(query));
+  const isLopsided = lower != null && bound > LOPSIDED * Math.min(value - lower, upper - value);
+  if (!query.columns && !isLopsided) return plusMinus(value, bound, placesFor(query));
   const cell = { region_value: value, region_lower: lower, region_upper: upper };
   const [shown, ...rest] = intervalText(cell, placesFor(query)).split(" ");
   return [shown, rest.join(" ")];

@@ -149,8 +149,8 @@ async def understand(
     service: Service, question: Sql | Query, once: bool = False, name: str | None = None
 ) -> Statement:
     site, now, places = service.site, service.directory.round, service.directory.places
-    if once:
-        now = await _first_unsolved_round(service)
+    if once and (now := await _first_unsolved_round(service)) < 1:
+        raise RequestError("no round has finished yet: ask again after the first")
     if isinstance(question, Sql):
         statement = await service.compute(
             lambda: parse(
@@ -189,8 +189,6 @@ def most_rows(service: Service, statement: Statement) -> int:
 async def answer_once(service: Service, statement: Statement) -> list[Answer]:
     query, plan = statement.query, statement.plan
     last_round = await _first_unsolved_round(service) - 1
-    if last_round < 0:
-        raise RequestError("no round has finished yet: ask again after the first")
     async with service.solving.turn():
         sites, now_s = await service.store.site.read(), service.clock.now_s()
         await service.store.history.catch_up()

@@ -121,6 +121,9 @@ def _evaluate(
     confidence, cells = [q.confidence for q in batch], [region.cell_count for region in each]
     members |= {k: v[question] for k, v in risks(np.array(confidence), cells).items()}
     members["threshold"] = np.array([query.threshold or 0.0 for query in batch])[question]
+    # A map misses if any cell does. Large cells can allow for larger jumps at little cost.
+    sizes = np.concatenate([np.bincount(region.cell)[region.cell] for region in each])
+    members["widening"] *= np.where(np.array(cells)[question] > 1, np.log10(sizes).clip(1), 1)
     members |= probes(site, plan, members["sensor"])
     members["from_round"] = np.full(len(question), plan.period.first)
     members["to_round"] = np.full(len(question), plan.period.last)

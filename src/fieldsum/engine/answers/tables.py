@@ -90,8 +90,6 @@ class _Judge:
             return "the region had no such sensor then"
         if len(self._selection.contributors):
             return None
-        if plan.period.last < 0:
-            return "no round has finished yet"
         lag = max((reading.lag for reading in plan.sources.readings), default=0)
         if readings.begins is None or plan.period.last < readings.begins:
             return "the store has no readings of that time"

@@ -52,7 +52,9 @@ class Sealer:
         """Find the day from which the records are to be kept as snapshots."""
         files, unsettled = self._store.history.files[self._area], self._first_unsettled_day()
         first = max(files) + 1 if files else min([unsettled, *self._delivered])
-        return max(first, unsettled - _MOST_OPEN_DAYS)
+        first = max(first, unsettled - _MOST_OPEN_DAYS)
+        self.note([(first, 0)])  # It is to be sealed in its turn, even if nothing is delivered.
+        return first
 
     def due(self) -> list[int]:
         """List the days that are over, and whose file is missing or out of date."""

@@ -15,6 +15,7 @@ from functools import partial
 
 from fieldsum.clock import Clock
 from fieldsum.engine.area.rounds import Rounds
+from fieldsum.engine.containment import contained
 from fieldsum.engine.history.sealing import Sealer
 from fieldsum.engine.live import archive
 from fieldsum.engine.snapshot import Snapshot
@@ -87,17 +88,19 @@ class Recorder:
 
     async def _start(self, sites: SiteHistory, plan: Plan, patient_until_s: float) -> Rounds:
         store, area, sealer = self._store, self._area, self._sealer
-        days, stored, newest, _ = await asyncio.gather(
+        days, stored, _ = await asyncio.gather(
             store.deliveries.days(area),
             archive.newest_rounds(store, [area]),
-            archive.read_snapshots(store, [area]),
             store.history.catch_up(),
         )
         sealer.note(days.items())
         first = sealer.first_open_day() * DAY
         model, delivered = await sealer.inputs(sites, plan, range(first, LAST_ROUND))
-        if area in newest:
-            model.health.start_from(newest[area])
+        if area in stored and (
+            newest := await store.fields.get(archive.snapshot_key(area, stored[area]))
+        ):
+            with contained("reading the last health reports", area=area):
+                model.health.start_from(Snapshot.decode(newest.value))
         self._inputs, self._cursor = deque(), 0
         self._take(delivered)
         closed = [*stored.values(), *(self._progress or ())[:1]]

@@ -98,7 +98,10 @@ def _averaged_out(of: Term, noise: Noise, rows: Term, is_mean: bool) -> Term:
         # mean.
         centre = f"avg({of.mid}){where}" if is_mean else "0"
         least = f"{_LEAST_ABSENCE} * ({noise.present} <= {_SURELY_PRESENT})::INT"
-        sums = (weighted(f"greatest(1 - {noise.present}, {least}) * pow({of.mid}, {n})") for n in range(3))
+        sums = (
+            weighted(f"greatest(1 - {noise.present}, {least}) * pow({of.mid}, {n})")
+            for n in range(3)
+        )
         own += " + greatest({c} * ({c} * {} - 2 * {}) + {}, 0)".format(*sums, c=centre)
         shared = f" + pow({weighted(noise.shared)}, 2)"
 

@@ -18,7 +18,7 @@ from typing import NamedTuple
 SLACK = 1e-9
 """Numbers closer than this are equal. In floating point, 2.2 - 2.0 is over 0.2."""
 INFINITY = "'inf'::DOUBLE"
-SHAPE_DEVIATIONS, SHARED_DEVIATIONS = 0.5, 2.0
+SHAPE_DEVIATIONS, SHARED_DEVIATIONS = 0.25, 2.0
 """Only the size of a prediction's error is known, and not its shape, as against a weir's crest.
 So a chance is bounded by moving the prediction so far: journal/one-evaluator.md."""
 _LOGISTIC_SCALE = 0.588
