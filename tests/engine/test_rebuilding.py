@@ -62,6 +62,7 @@ async def test_a_backlog_of_days_reaches_sealed_history_and_the_standing_answers
     async with idle.worker():
         for round_ in range(6):
             await idle.deliver(round_, idle.recording.west)
+        await idle.answers("west", 5)
         await until_sealed(idle)
         assert 0 < await heard(idle, 3) < 120
         for round_ in range(6):
