@@ -32,6 +32,8 @@ from fieldsum.recovery.silence import COHORT_ROUNDS, suspects
 from fieldsum.site import Channel
 from fieldsum.site.history import SiteHistory
 
+_DIGITS = 1
+"""Of a step, in a record."""
 _USUAL_ROUNDS = range(2 * COHORT_ROUNDS + 1, 200)
 """The ages of the rounds that show how many sensors are usually silent."""
 
@@ -136,15 +138,14 @@ class AreaModel:
         field = rebuild(probes, round_, traces, is_suspect, surge)
         points = {name: getattr(field, name) for name in ("value", "lower", "upper", "last")}
         sizes = {name: getattr(field, name) for name in ("sigma", "shared", "bias")}
+        # Digits that mean nothing would double the size of the history.
+        points = {k: channel.min + each.round(_DIGITS) * channel.step for k, each in points.items()}
+        sizes = {
+            k: np.ceil(each * 10**_DIGITS) / 10**_DIGITS * channel.step for k, each in sizes.items()
+        }
         digits = 8 - int(np.floor(np.log10(channel.step)))
-        return replace(
-            field,
-            **{
-                name: (channel.min + each * channel.step).round(digits)
-                for name, each in points.items()
-            },
-            **{name: each * channel.step for name, each in sizes.items()},
-        )
+        exact = {name: each.round(digits) for name, each in (points | sizes).items()}
+        return replace(field, **exact, present=field.present.round(3))
 
 
 def _trace_of(field: Field, channel: Channel, round_: int) -> Trace:

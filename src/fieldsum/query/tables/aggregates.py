@@ -76,6 +76,11 @@ def exists(rows: Term) -> Term:
     return _result((low, mid, high), rows, rows)
 
 
+def _square(sql: str) -> str:
+    """For what is worked out in every row, where `pow` is many times slower."""
+    return f"{sql} * {sql}"
+
+
 def _where_read(of: Term, rows: Term) -> Term:
     """Add to the doubt about the rows that an unheard probe may have given no reading."""
     if not of.noise or rows is HEARD:
@@ -92,16 +97,14 @@ def _averaged_out(of: Term, noise: Noise, rows: Term, is_mean: bool) -> Term:
 
     readings = weighted(f"({of.low} IS NOT NULL)::INT")
     estimate = f"{weighted(of.mid)} / nullif({weighted(f'({of.mid} IS NOT NULL)::INT')}, 0)"
-    own, shared = weighted(f"pow({noise.sigma}, 2)"), ""
+    own, shared = weighted(_square(noise.sigma)), ""
     if chance:
         # A probe that turns out to have failed takes away its reading, or its distance from the
         # mean.
         centre = f"avg({of.mid}){where}" if is_mean else "0"
         least = f"{_LEAST_ABSENCE} * ({noise.present} <= {_SURELY_PRESENT})::INT"
-        sums = (
-            weighted(f"greatest(1 - {noise.present}, {least}) * pow({of.mid}, {n})")
-            for n in range(3)
-        )
+        doubt = f"greatest(1 - {noise.present}, {least})"
+        sums = (weighted(doubt + f" * {of.mid}" * power) for power in range(3))
         own += " + greatest({c} * ({c} * {} - 2 * {}) + {}, 0)".format(*sums, c=centre)
         shared = f" + pow({weighted(noise.shared)}, 2)"
 
@@ -110,8 +113,8 @@ def _averaged_out(of: Term, noise: Noise, rows: Term, is_mean: bool) -> Term:
         plain = f"{'avg' if is_mean else 'sum'}({end}){where}"
         if chance:
             # With heavy tails a sum goes furthest when one term jumps, as far as its end allows.
-            usual = f"{_END_VARIANCES} * (pow({noise.sigma}, 2) + pow({noise.shared}, 2))"
-            jump = f"max(pow({end} - {firm}, 2) - {usual}){where}"
+            usual = f"{_END_VARIANCES} * ({_square(noise.sigma)} + {_square(noise.shared)})"
+            jump = f"max({_square(f'({end} - {firm})')} - {usual}){where}"
             squared += f" + pow({_ROUNDS}, 2) * greatest({jump}, 0)"
             extreme = f"{'min' if sign == '-' else 'max'}({end}){where}" if is_mean else "NULL"
             plain = f"if(min({noise.present}){where} > {_SURELY_PRESENT}, {plain}, {extreme})"
