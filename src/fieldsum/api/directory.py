@@ -211,7 +211,12 @@ class Directory:
             contributors=len(answer.contributors),
             members=size,
             coverage=round(coverage, _PLACES),
-            note=joined([self.note(query), *(table.notes if table is not None else ())]),
+            note=joined(
+                [
+                    self.note(query),
+                    *(table.notes if table is not None else _stretched(query, answer)),
+                ]
+            ),
             gauges=None if answer.gauges is None else gauges,
             site_version=answer.site_version,
             correction=answer.correction,
@@ -223,6 +228,19 @@ class _Region(NamedTuple):
     site: Site
     members: Members
     plan: Plan | None
+
+
+def _stretched(query: Query, answer: Answer) -> list[str]:
+    """Keep the warning on a rank from release 0.2, whose figure may be the middle of its range."""
+    if answer.lower is not None or query.aggregate not in ("min", "max", "quantile"):
+        return []
+    figure, heard, bound = np.array([answer.region_value, answer.value, answer.bound], float)
+    if not abs(figure - heard) > 2 * bound:
+        return []
+    return [
+        "unheard sensors stretch this range to one side, and the figure may be just its middle; "
+        "add GROUP BY ALL for the likeliest figure"
+    ]
 
 
 def joined(notes: Iterable[str | None]) -> str | None:

@@ -21,7 +21,7 @@ KEYWORDS = (
     "UNTIL", "TO", "ON", "OVER", "DURING", "THIS", "TODAY", "YESTERDAY", "JOIN", "UNION", "WITH",
 )  # fmt: skip
 WHAT_A_QUERY_IS = "a query looks like SELECT name, level FROM sensors WHERE level > 2"
-_MOST_COMPARED = 20_000
+_MOST_COMPARED, _MOST_TOKENS = 20_000, 5_000
 _SYMBOLS = {"≥": ">=", "=>": ">=", "≤": "<=", "=<": "<=", "≠": "<>", "&&": "AND"}
 
 
@@ -122,6 +122,8 @@ def tokenize(text: str) -> list[Token]:
     """The tokens of a statement, and last of all an END."""
     tokens, at = list[Token](), 0
     while at < len(text):
+        if len(tokens) > _MOST_TOKENS:
+            raise LanguageError(text, at, 1, "this statement is too large", "split it into several")
         if (found := _TOKEN.match(text, at)) is None:
             if text[at] in "'\"":
                 raise LanguageError(text, at, 1, "this quote is never closed", f"add a {text[at]}")

@@ -49,7 +49,7 @@ class Readings(NamedTuple):
     areas: int = 0
     solved: int = 0
     """How many of those areas have records of the last round."""
-    begins: int | None = None
+    begins: int = 0
     """The first round of all history."""
     is_whole: bool = True
     """No area lacks the records of any round."""

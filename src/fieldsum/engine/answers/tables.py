@@ -91,7 +91,7 @@ class _Judge:
         if len(self._selection.contributors):
             return None
         lag = max((reading.lag for reading in plan.sources.readings), default=0)
-        if readings.begins is None or plan.period.last < readings.begins:
+        if plan.period.last < readings.begins:
             return "the store has no readings of that time"
         if plan.period.last - lag < readings.begins:
             first = shown(self._site, readings.begins)

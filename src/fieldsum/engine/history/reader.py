@@ -25,7 +25,7 @@ from fieldsum.engine.answers.selection import (
     stretches,
 )
 from fieldsum.engine.answers.tables import answer_of
-from fieldsum.engine.live.archive import round_of, snapshot_key
+from fieldsum.engine.live.archive import read_progress, round_of, snapshot_key
 from fieldsum.engine.snapshot import Snapshot
 from fieldsum.errors import FieldsumError
 from fieldsum.planner import plan as planned
@@ -61,7 +61,6 @@ class History:
         self._following = 0
         self._checked: set[str] = set()
         self._locks = [asyncio.Lock() for _ in range(_FETCHES_AT_ONCE)]
-        self._first_round: int | None = None
 
     def plan(self) -> planned.Plan:
         """It covers every node of the site as the store last gave it."""
@@ -160,7 +159,7 @@ class History:
         self, sites: SiteHistory, plan: Plan, confidence: float, most_rows: int
     ) -> Selection:
         inner = [await self._select(sites, each, confidence, 1) for each in plan.subqueries]
-        plan = _within_history(plan, (begins := await self._begins()) or 0)
+        plan = _within_history(plan, begins := await self._begins())
         lags = {0, *(reading.lag for reading in plan.sources.readings)}
         if (size := len(plan.region) * len(plan.rounds)) > MOST_READINGS:
             raise TooMuchError(f"this is over {MOST_READINGS:,} readings")
@@ -188,15 +187,13 @@ class History:
             with suppress(duck.Error):  # It is closed, unless the asker has gone.
                 connection.interrupt()
 
-    async def _begins(self) -> int | None:
-        """Find the first round that has records, or None if none has."""
-        if self._first_round is None:
-            keys = await self._store.fields.keys(f"{min(self.areas())}.*.*")
-            self._first_round = min(map(round_of, keys), default=None)
-        sealed = [
-            each[min(each)].first_round for each in self._store.history.files.values() if each
-        ]
-        return min(sealed, default=self._first_round)
+    async def _begins(self) -> int:
+        """Find the first round that the history covers."""
+        files = self._store.history.files.values()
+        if sealed := [each[min(each)].first_round for each in files if each]:
+            return min(sealed)
+        areas = (await read_progress(self._store, self.areas())).values()
+        return min((each.first for each in areas), default=0)
 
     async def _readings(
         self, sites: SiteHistory, regions: Sequence[Ids], channels: Collection[str], rounds: Ids

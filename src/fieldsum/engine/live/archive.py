@@ -14,6 +14,8 @@ class Progress(NamedTuple):
     """The last round that the area has closed."""
     hole: int | None = None
     """The first round before that whose stored readings have yet to reach its records."""
+    first: int = 0
+    """The round from which it keeps snapshots."""
 
 
 def snapshot_key(area: int, round_: int) -> str:

@@ -163,7 +163,9 @@ class Recorder:
         holes += (
             day * DAY for day in self._sealer.due()[:1] if day * DAY < rounds.model.first_round
         )
-        progress = archive.Progress(rounds.next_round - 1, min(holes, default=None))
+        progress = archive.Progress(
+            rounds.next_round - 1, min(holes, default=None), rounds.model.first_round
+        )
         if progress.newest >= 0 and (progress != self._progress or is_repeated):
             self._progress = progress
             self._advanced.set()
