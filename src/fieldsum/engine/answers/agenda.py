@@ -7,6 +7,7 @@ of date follows from its logs of snapshots, day files and site versions.
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from dataclasses import replace
+from typing import NamedTuple
 
 import numpy as np
 
@@ -21,6 +22,21 @@ LEAST_GAIN = 0.01
 _RANK = {"refused": 0, "degraded": 1, "ok": 2}
 
 
+class Mark(NamedTuple):
+    """How far the store's logs have been read."""
+
+    snapshots: int = 0
+    days: int = 0
+    site_version: int = 1
+
+
+class Doubt(NamedTuple):
+    changed: int
+    """The latest round, up to the answer's own, whose records have changed."""
+    since: Mark
+    """Reading the logs again from here would raise this doubt again."""
+
+
 class Agenda:
     def __init__(self, round_s: float, patient_until_s: float) -> None:
         """After an outage every deadline has passed, but the missing records are about to come."""
@@ -29,8 +45,9 @@ class Agenda:
         """By query: the newest round that has an answer, or -1."""
         self.closed: dict[int, int] = {}
         """By area: the newest round that has a snapshot."""
-        self.doubted: dict[str, dict[int, int]] = defaultdict(dict)
-        """By query and due round: the latest round up to that one whose records have changed."""
+        self.doubted: dict[str, dict[int, Doubt]] = defaultdict(dict)
+        """By query and due round."""
+        self.read = Mark()
 
     def owed(self, query: Query) -> int | None:
         return query.next_due(self.answered.get(query.name, -1) + 1)
@@ -46,16 +63,31 @@ class Agenda:
 
         This marks the next due round too. `pass_on` takes it from there to others that look back.
         """
-        doubted, round_ = self.doubted[query.name], query.next_due(first)
+        round_ = query.next_due(first)
         while round_ is not None:
-            doubted[round_] = max(min(round_, last), doubted.get(round_, -1))
+            self.add(query, round_, Doubt(min(round_, last), self.read))
             round_ = query.next_due(round_ + 1) if round_ < last else None
 
-    def pass_on(self, query: Query, round_: int, changed: int) -> None:
+    def pass_on(self, query: Query, round_: int, doubt: Doubt) -> None:
         """Note that the answer which follows this one may look back to the same change."""
         if (following := query.next_due(round_ + 1)) is not None:
-            doubted = self.doubted[query.name]
-            doubted[following] = max(changed, doubted.get(following, -1))
+            self.add(query, following, doubt)
+
+    def add(self, query: Query, round_: int, doubt: Doubt) -> None:
+        changed, since = self.doubted[query.name].get(round_, doubt)
+        self.doubted[query.name][round_] = Doubt(
+            max(changed, doubt.changed), min(since, doubt.since)
+        )
+
+    def dealt_with(self, in_hand: Iterable[Doubt]) -> Mark:
+        """Find a mark from which a successor would learn of every doubt that is left."""
+        left = (
+            doubt
+            for name, doubted in self.doubted.items()
+            for round_, doubt in doubted.items()
+            if round_ <= self.answered.get(name, round_)
+        )
+        return min([self.read, *(doubt.since for doubt in (*left, *in_hand))])
 
     def stale(self, query: Query) -> list[int]:
         """List the answered rounds that are in doubt, oldest first."""

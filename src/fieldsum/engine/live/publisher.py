@@ -1,9 +1,8 @@
 """Keeps the standing answers up to date with the records: each due round once, and its revisions.
 
 It follows three logs in the store: of snapshots, of day files and of site versions. An entry in any
-puts some answers in doubt, and those are worked out again. Whenever none is left, a mark says how
-far the logs have been dealt with. A successor reads on from there, so no revision lives only in
-memory.
+puts some answers in doubt, and those are worked out again. A mark says how far the logs have been
+dealt with. A successor reads on from there, so no revision lives only in memory.
 
 The store has the last word on what is published, so two publishers of one query do no harm.
 """
@@ -13,7 +12,7 @@ import json
 import time
 import zlib
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Collection, Sequence
+from collections.abc import Awaitable, Callable, Collection, Iterator, Sequence
 from contextlib import aclosing, suppress
 from dataclasses import replace
 from functools import partial
@@ -24,7 +23,7 @@ import structlog
 
 from fieldsum.clock import Clock
 from fieldsum.engine.answers import judging
-from fieldsum.engine.answers.agenda import Agenda, revision
+from fieldsum.engine.answers.agenda import Agenda, Doubt, Mark, revision
 from fieldsum.engine.answers.plain import region_of
 from fieldsum.engine.history.reader import History
 from fieldsum.engine.live.archive import newest_rounds
@@ -44,7 +43,8 @@ MOST_ROWS = 2000
 """In a standing table, whose every answer is kept for good."""
 MAX_ANSWER_BYTES = 6_000_000
 """An answer must fit one record of the store."""
-_ROUNDS_AT_ONCE, _READS_AT_ONCE = 12, 16
+_ROUNDS_AT_ONCE, _READS_AT_ONCE, _TABLES_AT_ONCE = 12, 16, 3
+_YOUNG_S = 1.0
 _LOOK_AGAIN_S, _MARK_S, _RETRY_S = 0.1, 5.0, 0.5
 _TOO_LONG = "the answer is too long to store: ask about a smaller region, or for larger squares"
 
@@ -54,12 +54,13 @@ Work = Sequence[tuple[Query, int]]
 log = structlog.get_logger()
 
 
-class _Mark(NamedTuple):
-    """Cursors in the three logs."""
+class _Lane(NamedTuple):
+    table: str | None
+    """None for the plain aggregates, which share one."""
+    is_revision: bool
 
-    snapshots: int = 0
-    days: int = 0
-    site_version: int = 1
+
+_LEARNING = _Lane("/", False)
 
 
 class Publisher:
@@ -76,8 +77,10 @@ class Publisher:
         self._queries: dict[str, Query] = {}
         self._regions: dict[str, tuple[Site, list[int]]] = {}
         self._places: Places = {}
-        self._read = _Mark()
-        self._busy: set[tuple[str, bool]] = set()
+        self._busy: dict[_Lane, float] = {}
+        """When each began its present job, in monotonic seconds."""
+        self._ended_s: dict[_Lane, float] = {}
+        self._in_hand: dict[tuple[str, int], Doubt] = {}
         self._woken = asyncio.Event()
 
     async def run(self) -> None:
@@ -91,27 +94,33 @@ class Publisher:
             store.queries.all(),
             store.history.catch_up(),
         )
-        each = [json.loads(marks[key].value) if key in marks else _Mark() for key in self._mine]
-        saved = self._read = _Mark(*map(min, zip(*each, strict=True)))
+        each = [json.loads(marks[key].value) if key in marks else Mark() for key in self._mine]
+        saved = self._agenda.read = Mark(*map(min, zip(*each, strict=True)))
         if saved.snapshots > barrier:  # The store has been restored from a backup.
-            self._read = saved._replace(snapshots=0)
+            self._agenda.read = saved._replace(snapshots=0)
         self._places, saved_s = places_of(layers), time.monotonic()
         self._take_queries(queries)
         self._be_patient()
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._history.follow(self._read.snapshots, self._note_snapshot))
+            tasks.create_task(
+                self._history.follow(self._agenda.read.snapshots, self._note_snapshot)
+            )
             tasks.create_task(self._follow_days())
             tasks.create_task(self._follow_queries())
             while True:
                 self._woken.clear()
                 self._note_site()
-                jobs = self._jobs()
-                for lane in jobs.keys() - self._busy:
-                    self._busy.add(lane)
-                    tasks.create_task(self._work_in(lane, jobs[lane]))
-                if not self._busy and self._read != saved and time.monotonic() > saved_s + _MARK_S:
-                    saved, saved_s = self._read, time.monotonic()
-                    tasks.create_task(self._save_mark(saved))
+                for lane, job in self._jobs():
+                    if self._may_begin(lane):
+                        self._busy[lane] = time.monotonic()
+                        tasks.create_task(self._work_in(lane, job))
+                if time.monotonic() > saved_s + _MARK_S:
+                    saved_s, mark = (
+                        time.monotonic(),
+                        self._agenda.dealt_with(self._in_hand.values()),
+                    )
+                    if mark != saved:
+                        tasks.create_task(self._save_mark(saved := mark))
                 with suppress(TimeoutError):
                     async with asyncio.timeout(_LOOK_AGAIN_S):
                         await self._woken.wait()
@@ -121,7 +130,7 @@ class Publisher:
         patience_s = PATIENCE_S * self._clock.speed + self._round_s
         self._agenda.patient_until_s = self._clock.now_s() + patience_s
 
-    async def _save_mark(self, mark: _Mark) -> None:
+    async def _save_mark(self, mark: Mark) -> None:
         with suppress(StoreUnavailableError):
             for key in self._mine:
                 await self._store.marks.put(key, json.dumps(mark).encode())
@@ -145,23 +154,23 @@ class Publisher:
         for query in self._queries.values():
             if _is_table(query) or (query.is_due(round_) and area in self._areas_of(query, round_)):
                 self._agenda.doubt(query, round_, round_)
-        self._read = self._read._replace(snapshots=cursor)
+        self._agenda.read = self._agenda.read._replace(snapshots=cursor)
         self._woken.set()
 
     async def _follow_days(self) -> None:
-        async with aclosing(self._store.history.follow(self._read.days)) as listings:
+        async with aclosing(self._store.history.follow(self._agenda.read.days)) as listings:
             async for cursor, listing in listings:
                 for query in self._queries.values() if listing.changed else ():
                     self._agenda.doubt(query, *listing.changed)
-                self._read = self._read._replace(days=cursor)
+                self._agenda.read = self._agenda.read._replace(days=cursor)
 
     def _note_site(self) -> None:
         """Doubt the answers that each new version corrects. Those after it already rest on it."""
         sites = self._store.site.known
-        if sites.version <= self._read.site_version:
+        if sites.version <= self._agenda.read.site_version:
             return
         for period in (
-            each for each in sites.periods if each.version.number > self._read.site_version
+            each for each in sites.periods if each.version.number > self._agenda.read.site_version
         ):
             first, last = (
                 period.from_round,
@@ -180,7 +189,7 @@ class Publisher:
                     )
                 ):
                     self._agenda.doubt(query, first, last)
-        self._read = self._read._replace(site_version=sites.version)
+        self._agenda.read = self._agenda.read._replace(site_version=sites.version)
 
     def _areas_of(self, query: Query, round_: int) -> Collection[int]:
         if _is_table(query):
@@ -191,38 +200,46 @@ class Publisher:
             self._regions[query.name] = site, np.unique(area_of).tolist()
         return self._regions[query.name][1]
 
-    def _jobs(self) -> dict[tuple[str, bool], Callable[[], Awaitable[None]]]:
-        """Find the work that can be done now, by lane. No lane waits for another.
-
-        The plain aggregates share one, and each table has its own. Each has another for revisions.
-        """
+    def _jobs(self) -> Iterator[tuple[_Lane, Callable[[], Awaitable[None]]]]:
+        """Find the work that can be done now, by lane: first answers, and then revisions."""
         agenda, now_s, unread = self._agenda, self._clock.now_s(), list[Query]()
-        lanes: dict[tuple[str, bool], list[tuple[Query, int]]] = defaultdict(list)
+        lanes: dict[_Lane, list[tuple[Query, int]]] = defaultdict(list)
         for query in self._queries.values():
             if query.name not in agenda.answered:
                 unread.append(query)
                 continue
-            lane = query.name if _is_table(query) else ""
+            table = query.name if _is_table(query) else None
             if (round_ := agenda.owed(query)) is not None and round_ * self._round_s <= now_s:
                 ready_s = agenda.ready_s(round_, self._areas_of(query, round_))
                 if ready_s == round_ * self._round_s or ready_s + self._grace_s <= now_s:
-                    lanes[lane, False].append((query, round_))
-            if agenda.doubted[query.name] and (lane, True) not in self._busy:
-                for round_ in agenda.stale(query)[:_ROUNDS_AT_ONCE]:
-                    lanes[lane, True].append((query, round_))
-        jobs: dict[tuple[str, bool], Callable[[], Awaitable[None]]] = {}
-        for (lane, is_revision), work in lanes.items():
-            span = _ROUNDS_AT_ONCE if is_revision and not lane else 1
-            # A query that is far behind must not keep those that are due now waiting.
-            first = (min if is_revision else max)(round_ for _, round_ in work)
-            some = [(query, round_) for query, round_ in work if first <= round_ < first + span]
-            jobs[lane, is_revision] = partial(self._revise if is_revision else self._answer, some)
+                    lanes[_Lane(table, False)].append((query, round_))
+            for round_ in agenda.stale(query)[:_ROUNDS_AT_ONCE]:
+                lanes[_Lane(table, True)].append((query, round_))
         if unread:
             unread.sort(key=lambda query: -(query.until_round or 2**62))
-            jobs["/", False] = partial(self._learn_latest, unread[:_READS_AT_ONCE])
-        return jobs
+            yield _LEARNING, partial(self._learn_latest, unread[:_READS_AT_ONCE])
+        # Lanes take turns, the one that has waited longest first.
+        for lane in sorted(lanes, key=lambda lane: (lane.is_revision, self._ended_s.get(lane, 0))):
+            # A query that is far behind must not keep those that are due now waiting.
+            first = (min if lane.is_revision else max)(round_ for _, round_ in lanes[lane])
+            span = _ROUNDS_AT_ONCE if lane == _Lane(None, True) else 1
+            work = [each for each in lanes[lane] if first <= each[1] < first + span]
+            yield lane, partial(self._revise if lane.is_revision else self._answer, work)
 
-    async def _work_in(self, lane: tuple[str, bool], job: Callable[[], Awaitable[None]]) -> None:
+    def _may_begin(self, lane: _Lane) -> bool:
+        """Let only a few jobs share the interpreter, and revisions only with no first answer.
+
+        A job that has gone on for a while is waiting for DuckDB or the store, and does not count.
+        """
+        young = [each for each, s in self._busy.items() if s > time.monotonic() - _YOUNG_S]
+        if lane.is_revision:
+            return lane not in self._busy and all(each == _LEARNING for each in young)
+        tables = sum(bool(each.table) and not each.is_revision for each in young)
+        return lane not in self._busy and (
+            lane.table is None or lane == _LEARNING or tables < _TABLES_AT_ONCE
+        )
+
+    async def _work_in(self, lane: _Lane, job: Callable[[], Awaitable[None]]) -> None:
         try:
             await job()
         except FieldsumError as error:
@@ -230,9 +247,10 @@ class Publisher:
             self._be_patient()
             await asyncio.sleep(_RETRY_S)
         except Exception:  # The other lanes must go on.
-            log.exception("answering failed, and is tried again", lane=lane[0])
+            log.exception("answering failed, and is tried again", table=lane.table)
             await asyncio.sleep(_MARK_S)
-        self._busy.remove(lane)
+        del self._busy[lane]
+        self._ended_s[lane] = time.monotonic()
         self._woken.set()
 
     async def _learn_latest(self, queries: Sequence[Query]) -> None:
@@ -258,23 +276,26 @@ class Publisher:
 
     async def _revise(self, work: Work) -> None:
         """Work these answers out again, and publish those that have gained or been corrected."""
-        doubted, sites = self._agenda.doubted, self._store.site.known
-        changed = {(query.name, round_): doubted[query.name].pop(round_) for query, round_ in work}
+        agenda, sites = self._agenda, self._store.site.known
+        doubts = {(query.name, r): agenda.doubted[query.name].pop(r) for query, r in work}
+        self._in_hand |= doubts
         try:
-            plan = await self._plan(sites, *work[0]) if _is_table(work[0][0]) else None
-            if isinstance(plan, Plan):
-                (query, round_), [change] = work[0], changed.values()
-                if plan.first_read <= change:
-                    self._agenda.pass_on(query, round_, change)
-                    await self._work_out_again(sites, work, plan)
-            else:
-                await self._work_out_again(
-                    sites, [w for w in work if changed[w[0].name, w[1]] == w[1]]
-                )
+            (query, round_), doubt = work[0], next(iter(doubts.values()))
+            plan = await self._plan(sites, query, round_) if _is_table(query) else None
+            if not isinstance(plan, Plan):
+                work = [each for each in work if doubts[each[0].name, each[1]].changed == each[1]]
+                await self._work_out_again(sites, work)
+            elif plan.first_read <= doubt.changed:
+                if plan.period.is_span or plan.first_read < round_:
+                    agenda.pass_on(query, round_, doubt)
+                await self._work_out_again(sites, work, plan)
         except BaseException:
-            for (name, round_), change in changed.items():
-                doubted[name][round_] = max(change, doubted[name].get(round_, -1))
+            for (name, round_), doubt in doubts.items():
+                agenda.add(self._queries[name], round_, doubt)
             raise
+        finally:
+            for key in doubts:
+                del self._in_hand[key]
 
     async def _work_out_again(
         self, sites: SiteHistory, work: Work, plan: Plan | None = None

@@ -4,6 +4,7 @@ import math
 from dataclasses import dataclass
 from functools import reduce
 from typing import NamedTuple
+from weakref import WeakKeyDictionary
 
 import numpy as np
 
@@ -14,6 +15,10 @@ from fieldsum.query.tables import duck
 from fieldsum.query.tables.intervals import TRUE, Term, Type
 from fieldsum.query.tables.sources import Sources
 from fieldsum.site import Site
+
+_REGIONS_KEPT = 256
+_regions: WeakKeyDictionary[Site, dict[tuple[str, str], Ids]] = WeakKeyDictionary()
+"""A standing table is planned in every round, and finding its region is most of that."""
 
 
 class Allowance(NamedTuple):
@@ -123,11 +128,17 @@ def sensors_where(site: Site, sources: Sources, condition: Term) -> Ids:
     ids = np.arange(site.sensor_count)
     if condition is TRUE:
         return ids
-    with duck.connect() as connection:
-        columns = {name: sources.by_sensor[name](site)[ids] for name in condition.columns}
-        duck.register(connection, "sensors", {"sensor": ids} | columns)
-        sql = f"SELECT sensor FROM sensors WHERE {condition.mid} ORDER BY sensor"
-        return np.asarray(connection.execute(sql).fetchnumpy()["sensor"], np.int64)
+    found, key = _regions.setdefault(site, {}), (sources.text, condition.mid)
+    if (region := found.get(key)) is None:
+        with duck.connect() as connection:
+            columns = {name: sources.by_sensor[name](site)[ids] for name in condition.columns}
+            duck.register(connection, "sensors", {"sensor": ids} | columns)
+            sql = f"SELECT sensor FROM sensors WHERE {condition.mid} ORDER BY sensor"
+            region = np.asarray(connection.execute(sql).fetchnumpy()["sensor"], np.int64)
+        if len(found) >= _REGIONS_KEPT:
+            found.clear()
+        found[key] = region
+    return region
 
 
 def silence_note(plan: Plan) -> list[str]:

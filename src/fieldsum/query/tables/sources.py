@@ -78,7 +78,7 @@ class Reading(NamedTuple):
 
 class Sources:
     def __init__(self, words: Words) -> None:
-        self._words, self.site = words, words.site
+        self._words, self.site, self.text = words, words.site, words.text
         self.by_sensor: dict[str, OfSite] = {}
         self.by_round: dict[str, Callable[[Seconds], NDArray[Any]]] = {}
         """Each is a function of the rounds' times."""
