@@ -75,7 +75,8 @@ async def test_a_backlog_of_days_reaches_sealed_history_and_the_standing_answers
 async def test_days_that_no_worker_saw_reach_the_history_and_show_as_a_hole_until_then(idle):
     for round_ in range(6):
         await idle.deliver(round_)
-    idle.clock.time_s = (LATER_ROUND + 0.5) * ROUND_S
+    # So long after that only a file can fill the first day.
+    idle.clock.time_s = (LATER_ROUND + 2 * 144 + 0.5) * ROUND_S
 
     async def holes():
         return {

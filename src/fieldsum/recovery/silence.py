@@ -30,8 +30,8 @@ REPAIR_ROUNDS, BRANCH_NEIGHBOURS = 8, 32
 """Until the network has had time to route round a relay, the branch behind it counts as one."""
 WEAR_COHORTS = 4
 """The usual rate of deaths is the median over so many cohorts before, or after."""
-LEAST_USUAL_SHARE = 0.001
-"""Of the probes, in one cohort."""
+LEAST_USUAL_SHARE = 0.0005
+"""Of the probes, in one cohort: half a per cent a day, which is fast for wear."""
 FALSE_ALARM = 1e-3
 """For each test, if sensors fall silent at random and at the usual rate."""
 

@@ -13,7 +13,7 @@ import time
 import zlib
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Collection, Iterator, Sequence
-from contextlib import aclosing, suppress
+from contextlib import aclosing, contextmanager, suppress
 from dataclasses import replace
 from functools import partial
 from typing import NamedTuple
@@ -267,19 +267,34 @@ class Publisher:
         queries = [query for query, _ in work if self._queries[query.name].is_due(round_)]
         for query in queries:
             agenda.doubted[query.name].pop(round_, None)
-        answers, _ = await self._evaluate(store.site.known, queries, range(round_, round_ + 1))
-        # If a write's fate is unknown, it is tried again. Then, as for a rival's, the first stands.
-        for answer, standing in zip(answers, await self._publish(answers), strict=True):
-            agenda.answered[answer.query] = round_
-            if standing is not answer:
-                agenda.doubt(self._queries[answer.query], round_, round_)
+        # What changes from now on may be missed, and counts as a doubt only once it is answered.
+        with self._holding({(query.name, round_): Doubt(round_, agenda.read) for query in queries}):
+            answers, _ = await self._evaluate(store.site.known, queries, range(round_, round_ + 1))
+            # If a write's fate is unknown, it is tried again. As for a rival's, the first stands.
+            for answer, standing in zip(answers, await self._publish(answers), strict=True):
+                agenda.answered[answer.query] = round_
+                if standing is not answer:
+                    agenda.doubt(self._queries[answer.query], round_, round_)
+
+    @contextmanager
+    def _holding(self, doubts: dict[tuple[str, int], Doubt]) -> Iterator[None]:
+        """Keep the mark from passing these doubts, and put them back if the work fails."""
+        self._in_hand |= doubts
+        try:
+            yield
+        except BaseException:
+            for (name, round_), doubt in doubts.items():
+                self._agenda.add(self._queries[name], round_, doubt)
+            raise
+        finally:
+            for key in doubts:
+                del self._in_hand[key]
 
     async def _revise(self, work: Work) -> None:
         """Work these answers out again, and publish those that have gained or been corrected."""
         agenda, sites = self._agenda, self._store.site.known
         doubts = {(query.name, r): agenda.doubted[query.name].pop(r) for query, r in work}
-        self._in_hand |= doubts
-        try:
+        with self._holding(doubts):
             (query, round_), doubt = work[0], next(iter(doubts.values()))
             plan = await self._plan(sites, query, round_) if _is_table(query) else None
             if not isinstance(plan, Plan):
@@ -289,13 +304,6 @@ class Publisher:
                 if plan.period.is_span or plan.first_read < round_:
                     agenda.pass_on(query, round_, doubt)
                 await self._work_out_again(sites, work, plan)
-        except BaseException:
-            for (name, round_), doubt in doubts.items():
-                agenda.add(self._queries[name], round_, doubt)
-            raise
-        finally:
-            for key in doubts:
-                del self._in_hand[key]
 
     async def _work_out_again(
         self, sites: SiteHistory, work: Work, plan: Plan | None = None
