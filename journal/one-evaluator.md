@@ -25,7 +25,7 @@ CPU-seconds a round, for 6,000 sensors and 44 queries, on the same recorded deli
 | | `storm` | `faults` | `flood` |
 | --- | --- | --- | --- |
 | before | 0.11 | 0.17 | 0.24 |
-| now | 0.13 | 0.30 | 0.37 |
+| now, in two runs | 0.13, 0.19 | 0.30, 0.32 | 0.37, 0.38 |
 
 History now keeps every record, and not only what was heard. A storm day's files are 2.5 MB, about three times what they
 were. A month of daily basin means took 5 s at a load of 69, against 1.0 s before on a quieter machine.

@@ -26,7 +26,12 @@ or down, until it is heard or retired. Widening for every silent sensor took one
 
 The useful share, on the same recorded deliveries. The first three are the random sites that heard 95%.
 
-USEFUL
+| | `anywhere-14` | `rough-12` | `rough-13` | `anywhere-16` | `storm` | `radar` | `parcels` | `real-soil` | `faults` | `flood` |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| before | 0.980 | 1 | 0.999 | 0.949 | 0.997 | 0.997 | 0.989 | 0.999 | 0.898 | 0.700 |
+| now | 0.965 | 1 | 0.995 | 0.923 | 0.997 | 0.990 | 0.978 | 0.998 | 0.858 | 0.656 |
+
+Most of the loss is branches that stay lost for three rounds or more, which look like a flooded patch.
 
 ## What is not solved
 

@@ -141,6 +141,31 @@ async def test_revisions_that_a_worker_died_owing_are_made_by_the_next(idle, mon
             await until_whole(idle, name, round_)
 
 
+async def test_readings_that_come_while_an_answer_is_being_published_survive_a_crash(
+    idle, monkeypatch
+):
+    publish = publisher.Publisher._publish
+
+    async def never_return(*arguments):
+        await publish(*arguments)
+        await asyncio.Future()
+
+    with monkeypatch.context() as patch:
+        patch.setattr(publisher, "_MARK_S", 0)
+        patch.setattr(publisher.Publisher, "_publish", never_return)
+        async with idle.worker():
+            await idle.deliver(0, idle.recording.west)
+            await idle.answers("west", 0)
+            idle.clock.time_s = 2.9 * ROUND_S
+            await idle.answers("peak", 0)
+            await idle.deliver(0, idle.recording.east)
+            while await heard(idle, 0) < 120:
+                await asyncio.sleep(POLL_S)
+            await asyncio.sleep(1)  # For a mark to be saved, if it wrongly moves.
+    async with idle.worker():
+        await until_whole(idle, "peak", 0)
+
+
 async def test_a_correction_revises_the_answers_that_look_back_over_it(idle):
     site = idle.recording.site
     start, end = (site.start + timedelta(seconds=n * ROUND_S) for n in (2, 3))
