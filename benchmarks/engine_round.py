@@ -2,8 +2,8 @@
 
 python -m benchmarks.engine_round [EXAMPLE or WORKLOAD] [--rounds N]
 
-All that a replay asks of its engine is noted, and then asked of a new one, so late data,
-revisions and checkpoints are all counted. The simulator is thrown away in between: a worker
+All that a replay asks of its engine is noted, and then asked of a new one, so late data
+and revisions are counted. The simulator is thrown away in between: a worker
 has none, and the garbage collector would charge the engine for walking through it.
 """
 

@@ -78,7 +78,7 @@ def live_through(workload: Workload) -> pd.DataFrame:
 
 def inspect(replay: Replay) -> Figures:
     """Looks inside the nodes and engines, as only a study may."""
-    field, shelves = replay.network.field, replay.engine._shelves.values()
+    field = replay.network.field
     living = [radio for radio in field.radios.values() if radio.node]
     sensors = [radio for radio in living if not radio.is_base]
     sensor_bytes = [reachable_bytes(radio.node) for radio in sensors]
@@ -87,8 +87,7 @@ def inspect(replay: Replay) -> Figures:
         "sensor_kb": np.mean(sensor_bytes) / 1e3,
         "most_sensor_kb": max(sensor_bytes, default=0) / 1e3,
         "bases_kb": reachable_bytes([radio.node for radio in living if radio.is_base]) / 1e3,
-        "engines_kb": reachable_bytes(replay.engine._engines) / 1e3,
-        "checkpoints_kb": sum(len(shelf.checkpoint or b"") for shelf in shelves) / 1e3,
+        "engines_kb": reachable_bytes(replay.engine._areas) / 1e3,
     }
 
 

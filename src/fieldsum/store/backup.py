@@ -1,7 +1,7 @@
 """Backups, as JetStream's own snapshots, which keep every record's cursor.
 
 The streams are copied one after another while writes go on. Each is copied before those that it
-refers to, so a backup is a state that a crash could have left: checkpoints are no newer than the
+refers to, so a backup is a state that a crash could have left: snapshots are no newer than the
 deliveries, and every answer's query is there.
 """
 
