@@ -43,7 +43,7 @@ MOST_ROWS = 2000
 """In a standing table, whose every answer is kept for good."""
 MAX_ANSWER_BYTES = 6_000_000
 """An answer must fit one record of the store."""
-_ROUNDS_AT_ONCE, _READS_AT_ONCE, _TABLES_AT_ONCE = 12, 16, 3
+_ROUNDS_AT_ONCE, _READS_AT_ONCE, _TABLES_AT_ONCE = 6, 16, 3
 _YOUNG_S = 1.0
 _LOOK_AGAIN_S, _MARK_S, _RETRY_S = 0.1, 5.0, 0.5
 _TOO_LONG = "the answer is too long to store: ask about a smaller region, or for larger squares"
@@ -213,7 +213,7 @@ class Publisher:
                 ready_s = agenda.ready_s(round_, self._areas_of(query, round_))
                 if ready_s == round_ * self._round_s or ready_s + self._grace_s <= now_s:
                     lanes[_Lane(table, False)].append((query, round_))
-            for round_ in agenda.stale(query)[:_ROUNDS_AT_ONCE]:
+            for round_ in agenda.stale(query)[: 1 if table else _ROUNDS_AT_ONCE]:
                 lanes[_Lane(table, True)].append((query, round_))
         if unread:
             unread.sort(key=lambda query: -(query.until_round or 2**62))
@@ -227,16 +227,16 @@ class Publisher:
             yield lane, partial(self._revise if lane.is_revision else self._answer, work)
 
     def _may_begin(self, lane: _Lane) -> bool:
-        """Let only a few jobs share the interpreter, and revisions only with no first answer.
+        """Let only a few tables share the interpreter, and only one of them be a revision.
 
         A job that has gone on for a while is waiting for DuckDB or the store, and does not count.
         """
+        if lane in self._busy or lane.table is None or lane == _LEARNING:
+            return lane not in self._busy
         young = [each for each, s in self._busy.items() if s > time.monotonic() - _YOUNG_S]
-        if lane.is_revision:
-            return lane not in self._busy and all(each == _LEARNING for each in young)
-        tables = sum(bool(each.table) and not each.is_revision for each in young)
-        return lane not in self._busy and (
-            lane.table is None or lane == _LEARNING or tables < _TABLES_AT_ONCE
+        tables = [each for each in young if each.table and each != _LEARNING]
+        return len(tables) < _TABLES_AT_ONCE and not (
+            lane.is_revision and any(each.is_revision for each in tables)
         )
 
     async def _work_in(self, lane: _Lane, job: Callable[[], Awaitable[None]]) -> None:
@@ -320,15 +320,18 @@ class Publisher:
             *(self._store.answers.standing(a.query, a.round) for a in answers)
         )
         for new, old in zip(answers, standing, strict=True):
+            if not old:
+                continue
             first = plan.first_read if plan else new.round
             corrections = [
                 period
                 for period in sites.periods
+                if period.version.number > old.site_version
                 if period.from_round <= new.round and first < period.until_round
                 if _bears_on(period, sites, plan or queries[new.query], new.round)
             ]
             # Records that are missing are being made again, and that brings this round back.
-            if old and (is_whole or len(new.contributors) >= len(old.contributors)):
+            if is_whole or len(new.contributors) >= len(old.contributors):
                 revisions += filter(None, [revision(new, old, corrections)])
         for answer, stands in zip(revisions, await self._publish(revisions), strict=True):
             if stands is not answer:
