@@ -24,5 +24,7 @@ That needed [suspicion with no memory](who-is-a-suspect.md). The prediction alre
   now stored, so a rebuild gives what the live engine gave.
 - *Days can be mended in order.* After a long outage the present would wait for them. Only the last three days are
   made as snapshots, and older ones go straight to files.
+- *A batch that lacks records can be dropped, since making them brings it back.* That brings back only the answers that
+  read them. A test of revoking a base hung once because of it. Each answer is now tried alone.
 - *The mark may pass any round that has no answer yet.* A snapshot that changed while the first answer was being worked
   out could then be forgotten in a crash. We found this by reading, and work in hand now holds the mark back.

@@ -6,7 +6,7 @@ from datetime import timedelta
 
 import pytest
 
-from fieldsum.engine.live import publisher, recorder
+from fieldsum.engine.live import archive, publisher, recorder
 from fieldsum.engine.live.archive import read_progress
 from fieldsum.protocol.backhaul import Delivery, Readings
 from fieldsum.query.language import parse
@@ -218,6 +218,20 @@ async def test_revoking_a_base_revises_what_it_sent(idle, is_sealed):
         assert (await idle.answers("east", 3))[-1].status == "ok"
         revised = (await idle.answers("west", 3, revisions=2))[-1]
         assert (revised.status, "revoke" in revised.correction) == ("refused", True)
+
+
+async def test_a_revision_is_not_lost_with_another_that_lacks_its_records(idle, monkeypatch):
+    site, save = idle.recording.site, archive.save_snapshot
+
+    async def save_only_west(store, snapshot):
+        await (save(store, snapshot) if snapshot.area == idle.recording.west else asyncio.Future())
+
+    async with idle.worker():
+        await idle.play(range(2))
+        monkeypatch.setattr(archive, "save_snapshot", save_only_west)
+        stolen = Revoke(name=site.names[idle.recording.west], start=site.start)
+        await idle.store.site.change([stolen], lambda: 2, key="stolen")
+        assert (await idle.answers("west", 1, revisions=2))[-1].status == "refused"
 
 
 def test_no_member_can_expire_anything_by_its_own_clock(config):

@@ -95,11 +95,12 @@ class Agenda:
         return sorted(round_ for round_ in self.doubted[query.name] if round_ <= answered)
 
 
-def revision(new: Answer, old: Answer, missed: Sequence[Period] = ()) -> Answer | None:
-    """Number `new` to follow `old`, if it rests on more readings or on corrections it missed.
+def revision(new: Answer, old: Answer, corrections: Sequence[Period] = ()) -> Answer | None:
+    """Number `new` to follow `old`, if it rests on more readings or on one of these corrections.
 
     So a worker that is behind can never undo another's revision.
     """
+    missed = [each for each in corrections if each.version.number > old.site_version]
     if new.site_version < old.site_version or not (missed or _knows_more(new, old)):
         return None
     return replace(new, revision=old.revision + 1, correction=explain(missed) if missed else None)

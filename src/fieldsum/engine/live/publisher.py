@@ -330,9 +330,11 @@ class Publisher:
                 if period.from_round <= new.round and first < period.until_round
                 if _bears_on(period, sites, plan or queries[new.query], new.round)
             ]
-            # Records that are missing are being made again, and that brings this round back.
             if is_whole or len(new.contributors) >= len(old.contributors):
                 revisions += filter(None, [revision(new, old, corrections)])
+            elif len(work) > 1:
+                # If its own records are missing, making them brings it back. Another's would not.
+                await self._work_out_again(sites, [(queries[new.query], new.round)])
         for answer, stands in zip(revisions, await self._publish(revisions), strict=True):
             if stands is not answer:
                 self._agenda.doubt(queries[answer.query], answer.round, answer.round)
