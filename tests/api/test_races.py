@@ -11,7 +11,6 @@ import httpx
 import pytest
 
 from fieldsum.api.app import create_app
-from fieldsum.api.routes import questions
 from fieldsum.api.service import Service
 from fieldsum.clock import Clock
 from fieldsum.config import Limits
@@ -99,7 +98,7 @@ async def test_a_cancellation_on_one_server_shows_at_once_on_the_other(start):
 
 
 async def test_a_query_cancelled_before_the_clock_starts_is_never_due(start, store):
-    server = await start(clock=Clock(time.time() + 3600))
+    server = await start(clock=Clock(time.time() + 3600, speed=2))
     await server.http.delete("/queries/mean")
     assert not (await store.queries.get("mean")).is_due(0)
 
@@ -120,7 +119,7 @@ async def test_a_subscriber_whose_read_ran_ahead_of_its_server_gets_nothing_twic
 
 async def test_a_flood_of_questions_about_the_past_fails_no_save(start, monkeypatch):
     server = await start()
-    monkeypatch.setattr(questions, "answer_past", lambda *_, **__: asyncio.Future())
+    monkeypatch.setattr(server.service.history, "plain", lambda *_, **__: asyncio.Future())
     asked = [asyncio.create_task(server.http.post("/ask", json=SQL)) for _ in range(70)]
     try:
         await until(lambda: sum(t.done() for t in asked) >= 70 - Limits().computations // 2)

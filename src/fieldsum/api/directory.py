@@ -231,8 +231,8 @@ class _Region(NamedTuple):
 
 
 def _stretched(query: Query, answer: Answer) -> list[str]:
-    """Warn that a rank's figure may be far from any reading: the middle of a one-sided range."""
-    if query.aggregate not in ("min", "max", "quantile"):
+    """Keep the warning on a rank from release 0.2, whose figure may be the middle of its range."""
+    if answer.lower is not None or query.aggregate not in ("min", "max", "quantile"):
         return []
     figure, heard, bound = np.array([answer.region_value, answer.value, answer.bound], float)
     if not abs(figure - heard) > 2 * bound:
@@ -260,7 +260,7 @@ def _region_of(sites: SiteHistory, query: Query, round_: int, places: Places) ->
 def _interval(prefix: str, query: Query, answer: Answer) -> dict[str, Any]:
     value, bound = getattr(answer, f"{prefix}value"), getattr(answer, f"{prefix}bound")
     numbers = {"value": value, "bound": bound, "lower": None, "upper": None}
-    if value is not None and bound is not None:
+    if answer.status != "refused":
         least = 0.0 if query.aggregate in COUNTING else -np.inf
         for name, ends in zip(("lower", "upper"), answer.interval(bool(prefix)), strict=True):
             ends = np.maximum(ends.round(_PLACES), least)

@@ -27,7 +27,9 @@ _BEACON_BYTES = 32
 
 def make_plan(site: Site, queries: Iterable[Query] = ()) -> Plan:
     """Plan from the site and from those queries that are saved at the start."""
-    empty = Plan(zlib.crc32(site.name.encode()), (), (), np.zeros(0, np.int64), ())
+    # The sums' tag covers the seed, and through it what a step of each channel means.
+    scales = [(float(channel.min), float(channel.step)) for channel in site.channels]
+    empty = Plan(zlib.crc32(f"{site.name} {scales}".encode()), (), (), np.zeros(0, np.int64), ())
     plan = extend(empty, site, [query for query in queries if query.from_round == 0])
     settings = radio_settings(site, plan, b"")
     schedule = Schedule(settings)
