@@ -187,6 +187,26 @@ such round, and have not changed the check.
 `make drill` passed in its last two runs (the second at ee20c61), in about six minutes. Its first runs found a published
 map's note changing with the site, and a repeated save being refused after a change of the site.
 
+## With one evaluator
+
+Seeds 1 to 3 side by side, on 32 cores at a load of 25 to 60, with the second design's network. There are three more
+faults, and a new check that the history and the answers agree. **`make chaos` still does not pass.** In both runs that
+were judged, no query, answer or version of the site was lost or changed, and every bound over contributors held.
+
+| code | over 15 s without service | late answers | rounds that heard too few | answers behind the history |
+| --- | --- | --- | --- | --- |
+| a thread for each query's revisions | not judged: the engine [fell 100 rounds behind](one-evaluator.md#sharing-one-interpreter) | | | |
+| one revision at a time | 3 | 1,043 | 61 | 4,028 |
+| plain revisions beside those of tables | 0 | 0 | 44 | 62 |
+
+In the second run all three clusters stopped together for 50 s, which accounts for the late answers and two of the three
+delays. The third was 16.7 s after an engine was paused. Revisions were up to 70 rounds behind, since the plain
+aggregates took turns with every table.
+
+The last 62 are all tables of seed 3, in its last 35 rounds. They look like revisions that were still owed at the audit,
+but we did not wait to see them come. In the rounds that heard too few, the history has no more than the answers. The
+simulator was up to 14 rounds behind, so faults struck rounds that the check thought were over. We have not traced each.
+
 ## Run J
 
 It differs from run I only in how some bounds are worked out. Both shared the machine, at a load of 20 to 37.
