@@ -29,8 +29,6 @@ _FEWEST_TO_SUM = 20
 _URGENT_SUMS = 600
 """From this many sums, groups that fail to merge cost more than a beacon."""
 _UNIT_GAIN = 256
-_BY_MEMBERS = 0
-_DEMAND = 5
 _OUTLIER_ALLOWANCE = 3 * COST_UNIT
 """Where there are outliers, the base's forecasts of the other readings are too sure."""
 
@@ -42,7 +40,6 @@ class Aggregator:
         self, sensor_id: int, sensor_key: bytes, seed: int, grids: tuple[Grid, ...], exact: int = 0
     ) -> None:
         self.sustainable_bits = 1792
-        self.members = 0
         self._id, self._key, self._seed, self._grids = sensor_id, sensor_key, seed, grids
         self._exact = exact
         self._dithers = [dither(seed, sensor_id, channel) for channel in range(len(grids))]
@@ -255,11 +252,11 @@ class Aggregator:
         self._usual_cost += (self._total_cost - self._usual_cost) // 8
         self._total_cost = sum([part.group.cost for part in self._parts])
         # The news takes a round a hop, so allow for absent sensors and let the number fall slowly.
-        load = max(self._refresh.load, len(self._held), self.members * _BY_MEMBERS, 1)
+        load = max(self._refresh.load, len(self._held), 1)
         full = merging.sums_needed(self._total_cost * load // max(1, len(self._held)), self._gain())
         self._usual_sums = max(full * 15 // 16, (7 * self._usual_sums + full) // 8)
         if self._is_root:
-            bits = (full * _DEMAND // 4 if _BY_MEMBERS else self._needed_sums()) + _GROUP_BITS
+            bits = self._needed_sums() + _GROUP_BITS
             self._coarsening.decide(bits, self.sustainable_bits, self._max_bits)
 
     def _with_headroom(self, max_bits: int) -> int:

@@ -49,8 +49,8 @@ TRANSITIONS: Final = {
 # What to do after so many frames in a row that should have come from the parent, and did not.
 _ASK_FOR_ACK: Final = 2
 _PROBE: Final = 3
-_LEAVE: Final = 6
-_GIVE_UP: Final = 10
+_LEAVE: Final = 8
+_GIVE_UP: Final = 12
 _MOST_UNHEARD: Final = 4
 """A parent that is there is left only when it has missed so many messages in a row."""
 

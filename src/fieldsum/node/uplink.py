@@ -15,6 +15,7 @@ from fieldsum.protocol.membership import MemberSender
 from fieldsum.protocol.schedule import POSITIONS
 
 _MOST_FRAGMENTS: Final = 4
+"""Every fragment must arrive, at every hop, so a longer message is more often lost."""
 _KEPT_FOR_REPAIR: Final = 1
 """Extra messages that are never spent on making a message longer."""
 _HEADER_BYTES: Final = 10
@@ -53,7 +54,7 @@ class Uplink:
         """Send the round's message. With no `members` it is a header alone."""
         mac = self._mac
         self._header, self._members, self._report, self._is_root = header, members, report, is_root
-        self._flags, self._aggregator.members = 0, len(members)
+        self._flags = 0
         self._compose()
         for index in range(len(self._chunks)):
             self._send_fragment(0, index, at_us + index * mac.schedule.spacing_us)
