@@ -15,8 +15,11 @@ and are not in this repository. `fieldsum example` writes worlds of our own in t
 
 - [The second baseline](second-baseline.md): the first design once crystals feel the weather and links change.
 - [Choosing the second design](choosing-the-second-design.md): a manager, ETX with ACKs, several carriers and ours, in seven worlds.
-- [The message budget](the-message-budget.md): why lightly loaded sensors send twice, and what that costs.
-- [Choosing a parent](choosing-a-parent.md): marginal cost, and eight ways in which routing failed first.
+- [Named helpers](named-helpers.md): the third design, what it gains on random sites, and what it costs on the delta.
+- [Forming a tree](forming-a-tree.md): why a fast wave of joins was worse than a slow one.
+- [Balancing the tree](balancing-the-tree.md): one price for each branch, and how local moves spoil a plan.
+- [The message budget](the-message-budget.md): a floor under every sensor's messages, and what that costs.
+- [Choosing a parent](choosing-a-parent.md): in the second design, marginal cost, and eight ways in which routing failed first.
 - [Time in a tree](time-in-a-tree.md): a rate is learnt only from a clock that traces to a base.
 
 ## Recovery

@@ -1,4 +1,6 @@
-# The message budget: why lightly loaded sensors send twice
+# The message budget: a floor, and three times the floor
+
+The first sections are of the second network. [The last](#the-third-network) says what is done now.
 
 ## The problem
 
@@ -59,3 +61,23 @@ ancestors, so the light are always the majority.
 - **That coarsening sooner would help in a storm.** With the two changes above it made no difference.
 - **That flash could ration the messages after a restart.** Blank or stale flash renewed them at each
   restart, and a test reached 37 against a median of 12. They are now released by uptime alone.
+
+## The third network
+
+Sending twice always was too dear beside beacons and helpers. Now every sensor keeps a floor: its messages, its beacons,
+and a few extras an hour. The cap is three times the floor, so each extra buys the busiest relay three. Medians of a few
+random sites, one run each:
+
+| extras in the floor | cap, an hour | heard | first battery, years | messages an hour |
+| --- | --- | --- | --- | --- |
+| 4 | 36 | 95.9% | 6.2 | 14.0 |
+| 5, kept | 39 | 97.4% | 6.0 | 15.0 |
+| 6 | 42 | 97.8% | 5.6 | 16.9 |
+
+A calm delta gave 96.7%, 98.7% and 98.5%. The radio's round is now at most ten minutes, which mends the promise for
+hourly readings.
+
+**This is the top-up that we refused above.** A sensor with too few extras sends a copy of its message, or an update. The
+copy does spare NACKs, but it is sent because the count is low, and the workloads call such a frame a defect. We have not
+measured the network at the same cap without them, so we cannot claim that they earn their place. The way out is a
+network whose relays need no more than three times the messages and beacons alone, which is 24 an hour.
