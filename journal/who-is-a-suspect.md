@@ -44,5 +44,30 @@ bounds covered much of that by growing to the error that was asked for, which a 
 | `few-drown` | 97.7%, from 99.3% | 0.3%, from 0.2% |
 | `slow-drowning` | **53%**, from 99.2% | 0.7%, from 0.5% |
 
-A test for deaths faster than wear was considered and not built. By arithmetic it would miss the first third of
-`slow-drowning`, and would suspect all the 1.5% that die harmlessly in a day of `faults`.
+On seeds 2 and 3, `slow-drowning` holds for 50.5% and 44.0%, and 2.9% and 4.4% of its `ok` answers are off by more than was asked.
+
+**The assumption that fails** is that a silence which passes all four tests is missing at random. No fifth test can check it.
+We took the 1.2 m of water off the 36 dead gauges of `slow-drowning`, so that they die dry. Every delivery was the same, and
+every `ok` bound held. Yet the two worlds' last means differ by 0.036 m, and the bound on that mean averages 0.005 m.
+So a bound that holds in one is as wide in the other, where the deaths are harmless.
+
+### Four cures that lost
+
+`python -m benchmarks.accuracy WORLDS --rival NAME`, seed 1. The first two columns are the `ok` answers within the region's
+bound, in **bold** if the benchmark fails the world for some group of answers. The next three are the useful share. The last is a
+mean's bound after a fifth of 600 gauges die dry, one in each round, which `tests/recovery/test_unheard.py` holds under 0.01 m.
+
+| who else gets the worst case | `slow-drowning` | `few-drown` | `calm` | `attrition` | `neglected` | a fifth die |
+| --- | --- | --- | --- | --- | --- | --- |
+| nobody, as now | **53.3%** | **97.7%** | 0.998 | 0.944 | 0.957 | 0.007 m |
+| `worst-case-for-dead`: all that missed 8 rounds | **88.4%** | **97.7%** | 0.998 | 0.248 | 0.753 | 0.40 m |
+| `faster-than-wear`: any run of deaths too many for 0.5% a day | **93.1%** | **97.7%** | 0.998 | 0.243 | 0.729 | 0.42 m |
+| `worst-case-for-all` that missed 2 rounds | **98.2%** | 99.3% | 0.975 | 0.219 | 0.711 | 0.42 m |
+| `capped-worst-case`: the same, but they split that of 3% of the probes | **98.2%** | 99.3% | 0.975 | 0.731 | 0.901 | 0.086 m |
+
+None passes `slow-drowning`: under the last two, its worst query holds for 76%. The cap costs least, and gives 98.2% and 98.0%
+on seeds 2 and 3, of which the benchmark passes only the first. But its 3% is the share that drowns in that world, so it is a
+best case and not a method.
+
+The missing fact must come from outside the readings. A site could say which gauges can drown alone, or a gauge could say
+that it is wet before it dies. Neither has been built or measured.
