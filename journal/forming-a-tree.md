@@ -27,7 +27,7 @@ longer whole values in fewer fragments 62%, against 65% with neither. Both were 
 
 Deep sites with one base and no survey are still the worst, and take a day or more to settle. Their first battery is a
 sensor that is still detached, and listens hard for a route. After a lost base, its sensors have a route in about two
-hours, but only about 80% of the site is heard, against a target of 90%.
+hours, but by too few branches: `one-base` hears 69%, against a target of 93%.
 
 We have not measured what a plan from the true links would achieve on these sites, so we do not know how much of the
 loss is theirs and how much is ours.

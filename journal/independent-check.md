@@ -1,5 +1,36 @@
 # An independent check of every promise
 
+## The third network, and one evaluator
+
+Someone who wrote none of the code recorded 21 clients of a live site (300 sensors, two bases, three store members, two
+engines, two API servers) through 18 faults: kills, pauses, restarts and empty disks, of every role. The second run was
+on a heavily loaded machine, after the last change to the source.
+
+| | 55549c6 | cd18125 |
+| --- | --- | --- |
+| requests; answers | 14,004; 2,179 | 13,449; 2,204 |
+| answers in bound | 1,958 of 1,958 | 1,996 of 1,996 |
+| readings counted twice | 0 | 0 |
+| acknowledged queries lost; answers lost or changed | 0; 0 | 0; 0 |
+| `ok` below what was asked | 0 | 0 |
+| busiest sensor over the median | 2.50 | 2.57 |
+
+With both engines held down for three rounds, two rounds were answered late, within a round of the restart. With the
+truth shifted by three rounds about half the bounds failed, so the check can fail. Partitions, power loss, old disks and
+sensor deaths were not tried. Rounds were 5 s long, and most answers came just too late for the referee to call them useful.
+
+The same person read the changed tests, and found these weaker than before:
+
+- Scattered gauges that drown get two rounds' grace, not one, and a relay that drowns three, not two. In those rounds an
+  answer is `ok` and wrong for its region. That leaves no slack in the fourth promise.
+- A lost branch now degrades counts and maps from its third round, not its sixth.
+- A restarted sensor is heard later after it finds the time, and the test of an old join request warms up for longer.
+- Nothing replaces the tests that answers do not wait for snapshots, and that a fresh area does not read every delivery.
+  A restart during a long catch-up is only partly covered.
+
+The old limits of the drowning, lost-branch and restart tests are back in the suite, as four expected failures. The system
+has still to be mended to meet them.
+
 ## The second design
 
 Checked by someone who wrote none of it, from the five promises and docs/. The client and the checker import

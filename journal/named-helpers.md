@@ -33,9 +33,9 @@ A loss of 1% a link is 10% at ten hops, so only the second would do.
 
 ## What it costs
 
-Beacons, and listening for them and for wards, cost every sensor. On the delta the first battery fell from about seven
-years to about five and a half. On random sites, where the old network wasted its charge on repairs, the worst case
-improved. [The measurements](../docs/measurements.md) have both. The simulation takes about twice as long.
+Beacons, and listening for them and for wards, cost every sensor. On the delta in a storm the first battery fell from
+6.8 years to 5.7. On random sites its median rose, from 6.3 to 6.5 years and from 4.1 to 5.6, but the very worst
+fell from 1.8 to 1.6. [The measurements](../docs/measurements.md) have both. The simulation takes about twice as long.
 
 ## Wrong guesses
 

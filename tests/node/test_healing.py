@@ -80,6 +80,17 @@ def test_a_sensor_beside_a_base_is_heard_two_rounds_after_it_restarts():
     assert plot.run(3)[-1, 0]
 
 
+@pytest.mark.xfail(strict=True, reason="release 0.2.0 met this: see docs/limits.md")
+def test_a_sensor_that_finds_the_time_early_in_a_round_is_heard_in_that_round():
+    plot = Plot(chain(1))
+    plot.run(HOUR)
+    plot.fault("restart", 0, rounds=0.001)
+    plot.run(1)
+    while plot.clock_error_s(0) > 1:
+        plot.run(1)
+    assert plot.heard[plot.round - 1, 0]
+
+
 def test_restarts_are_counted_in_flash_and_reported():
     plot = Plot(ladder(2))
     for _ in range(2):

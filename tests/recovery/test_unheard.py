@@ -219,3 +219,37 @@ def test_a_relay_that_drowns_and_silences_its_branch_does_not_break_a_map():
         readings[branch[-1]] = 2.4
         plot.play(readings, branch)
     assert plot.holds(MAP)[1]
+
+
+REGRESSION = pytest.mark.xfail(strict=True, reason="release 0.2.0 met this: see docs/limits.md")
+
+
+@REGRESSION
+def test_scattered_gauges_that_drown_are_within_their_bounds_from_the_second_round():
+    plot = Plot([FLOODED])
+    plot.rest(60)
+    gauges = plot.rng.choice(SENSORS, 25, replace=False)
+    drown(plot, gauges, 1)
+    assert share_held(plot, [MEAN, FLOODED, HIGHEST], 40, lambda: drown(plot, gauges, 1)) == 1
+
+
+@REGRESSION
+def test_a_map_holds_in_the_second_round_after_a_relay_drowns():
+    plot = Plot()
+    plot.rest(60)
+    branch = plot.nearest(40)
+    for _ in range(2):
+        readings = plot.calm()
+        readings[branch[-1]] = 2.4
+        plot.play(readings, branch)
+    assert plot.holds(MAP)[1]
+
+
+@REGRESSION
+def test_a_branch_that_is_lost_for_five_rounds_degrades_nothing():
+    plot = Plot([FLOODED])
+    plot.rest(60)
+    branch = plot.nearest(40)
+    for _ in range(5):
+        plot.play(plot.calm(), branch, 0.02)
+        assert {plot.answer(query).status for query in (MEAN, MAP, FLOODED)} == {"ok"}
