@@ -235,7 +235,8 @@ class Children:
     def _plan_nack(self, child: Child, attempt: int) -> None:
         if child.nacks < _NACKS_AFTER_MISSES[child.misses] and self._has_time(child, attempt):
             at_us = self._nack_us(child, attempt) - LEAD_US
-            self._mac.set_timer(at_us, SEND_NACK, child.node, attempt)
+            if at_us >= self._mac.now_us:  # A node that has just started may be too late.
+                self._mac.set_timer(at_us, SEND_NACK, child.node, attempt)
 
     def _has_time(self, child: Child, attempt: int) -> bool:
         end_us = self._nack_us(child, attempt) + self._mac.schedule.exchange_us

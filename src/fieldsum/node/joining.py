@@ -14,16 +14,16 @@ from fieldsum.node.children import Children
 from fieldsum.node.link import stranger_guard_us
 from fieldsum.node.mac import ANY_FRAME, Mac
 from fieldsum.node.neighbours import Neighbour, Neighbours
-from fieldsum.node.routing import ATTACHED, HEAVY_LOAD, Routing
+from fieldsum.node.routing import ATTACHED, DETACHED, HEAVY_LOAD, PROBING, Routing
 from fieldsum.node.selection import Selection
 from fieldsum.protocol import frames
 from fieldsum.protocol.frames import Request, Status
 from fieldsum.protocol.keys import TAG_BYTES
 from fieldsum.protocol.schedule import BEACON_ROUNDS, INVITED_CELLS, JOIN_CELLS, LEAD_US, choice
 
-_JOINS_A_ROUND: Final = 2
+_REQUESTS: Final = {DETACHED: 2, ATTACHED: 1, PROBING: 4}
 _CANDIDATES: Final = 4
-"""With no working parent, a sensor sends so many requests a round, among so many of the best."""
+"""A sensor sends at most so many join requests in a round, among so many of the best."""
 _MOST_VERDICTS: Final = 8
 _CELL: Final = 13
 
@@ -74,18 +74,19 @@ class Joining:
         if self._awaited is not None:
             routing.note_unanswered(self._awaited)
             self._awaited = None
-        if self._requests >= (1 if routing.state == ATTACHED else _JOINS_A_ROUND):
+        if self._requests >= _REQUESTS[routing.state]:
             return
         draw = choice(mac.node, mac.round, _CELL + self._requests, 1 << 16)
         # A neighbour opens all its cells only once it has heard that this sensor is detached.
         is_known = not routing.has_route() and mac.round > routing.changed_round + BEACON_ROUNDS
-        for each in self._selection.candidates()[:_CANDIDATES]:
-            if each.is_base():
-                is_planned = self._plan_join(each, schedule.join_us(draw, mac.round), 0, 1)
-            else:
-                first_us, cell = schedule.join_us(each.node, mac.round), draw % JOIN_CELLS
-                is_planned = self._plan_join(each, first_us, cell if is_known else 0, JOIN_CELLS)
-            if is_planned:
+        offers = [
+            (schedule.join_us(draw if each.is_base() else each.node, mac.round), each.node)
+            for each in self._selection.candidates()[:_CANDIDATES]
+        ]
+        # Half of all requests fail, so a subtree that is being lost asks as many as it can.
+        for first_us, node in sorted(offers) if routing.state == PROBING else offers:
+            cells = 1 if self._neighbours.all[node].is_base() else JOIN_CELLS
+            if self._plan_join(node, first_us, draw % cells if is_known else 0, cells):
                 return
 
     def join_inviter(self, inviter: Neighbour, step: int) -> None:
@@ -93,13 +94,13 @@ class Joining:
         mac = self._mac
         cell = choice(mac.node, mac.round, _CELL + step, INVITED_CELLS)
         first_us = mac.schedule.invited_us(inviter.node, step, mac.round)
-        self._plan_join(inviter, first_us, cell, INVITED_CELLS)
+        self._plan_join(inviter.node, first_us, cell, INVITED_CELLS)
 
-    def _plan_join(self, neighbour: Neighbour, first_us: int, cell: int, cells: int) -> bool:
+    def _plan_join(self, node: int, first_us: int, cell: int, cells: int) -> bool:
         mac = self._mac
         at_us = mac.clock.local_us(first_us + cell * mac.schedule.cell_us) - LEAD_US
         if at_us >= mac.now_us:
-            mac.set_timer(at_us, radio.SEND_JOIN, neighbour.node, cells - cell)
+            mac.set_timer(at_us, radio.SEND_JOIN, node, cells - cell)
         return at_us >= mac.now_us
 
     def send_join(self, node: int, cells_left: int) -> None:

@@ -49,8 +49,10 @@ TRANSITIONS: Final = {
 # What to do after so many frames in a row that should have come from the parent, and did not.
 _ASK_FOR_ACK: Final = 2
 _PROBE: Final = 3
-_LEAVE: Final = 8
+_LEAVE: Final = 6
 _GIVE_UP: Final = 12
+_BASE_ROUNDS: Final = 5
+"""A silent base has so long to come back, before its tree is given up."""
 _MOST_UNHEARD: Final = 4
 """A parent that is there is left only when it has missed so many messages in a row."""
 
@@ -171,10 +173,15 @@ class Routing:
         return is_another or route.round > lost.round
 
     def wants_ack(self) -> bool:
-        return self.misses >= (1 if self.load() >= 2 * HEAVY_LOAD else _ASK_FOR_ACK)
+        return self.misses >= (1 if self.load() >= HEAVY_LOAD else _ASK_FOR_ACK)
 
     def should_leave(self) -> bool:
         return self.state == PROBING and self.misses >= _LEAVE
+
+    def awaits_base(self) -> bool:
+        """Return whether its parent is a base that may be restarting: it has just fallen silent."""
+        is_root = self.parent is not None and self.parent.is_base()
+        return is_root and self._mac.round <= self.route.round + _BASE_ROUNDS
 
     def rounds_wished(self) -> int:
         """Return for how long it has waited for room to move, or -1 if it is not waiting."""
@@ -184,7 +191,7 @@ class Routing:
     # What it has heard.
 
     def install(self, place: Place) -> None:
-        """Start from a first plan."""
+        """Start from a first plan, or from the flash."""
         table, hops, round_ = self._neighbours.all, place.hops - 1, self._mac.round
         parent = self.parent = table[place.parent]
         route = Route(HOP * hops, 0, hops, frames.base_hint(place.base), 0, round_)
@@ -193,6 +200,10 @@ class Routing:
         for node in self.helpers:
             table[node].is_recruited = True
         self._children.restore(place.children)
+        self.frequency = place.frequencies.get(self._mac.node, self.frequency)
+        parent.frequency = place.frequencies.get(parent.node, parent.frequency)
+        for child in self._children.all:
+            child.frequency = place.frequencies.get(child.node, child.frequency)
         self.handle(ROUTE_CONFIRMED)
         self.changed_round, self.news, self.is_inviting = round_ + SETTLING_ROUNDS, 0, False
         self._update_route()
@@ -321,7 +332,7 @@ class Routing:
     def give_up(self, has_others: bool) -> None:
         """Give up the route to a silent parent, unless another may yet have this sensor."""
         is_root = self.parent is not None and self.parent.is_base()
-        if has_others and self.misses < (_LEAVE + 1 if is_root else _GIVE_UP):
+        if self.awaits_base() or (has_others and not is_root and self.misses < _GIVE_UP):
             return
         if is_root:  # Another root may have heard the base for a round longer.
             self.route.root, self.route.round = ANY_ROOT, self.route.round + 1

@@ -16,7 +16,7 @@ from fieldsum.node.children import Children
 from fieldsum.node.mac import Mac
 from fieldsum.node.neighbours import Neighbour, Neighbours
 from fieldsum.node.objective import HOP
-from fieldsum.node.routing import ANY_ROOT, ATTACHED, DETACHED, PROBING, SETTLING_ROUNDS, Routing
+from fieldsum.node.routing import ATTACHED, DETACHED, PROBING, SETTLING_ROUNDS, Routing
 from fieldsum.protocol.frames import MAX_HELPERS, MAX_HOPS, NO_ROUTE, Status
 from fieldsum.protocol.schedule import BEACON_ROUNDS, LAST_SLOT, choice, has_beacon
 
@@ -47,8 +47,6 @@ _FIRST_PEAK: Final = 170
 _PEAK_STEP: Final = 8
 _CROWD: Final = 2
 """With so many detached neighbours, it does not add to a branch that is heavier than the peak."""
-_RETURN_ROUNDS: Final = 3
-"""A silent base has so long to come back, before its sensors go to another."""
 _MOVE, _BRANCH = 1, 3
 
 
@@ -75,16 +73,13 @@ class Selection:
 
     def candidates(self) -> list[Neighbour]:
         """Return the neighbours to ask to be its parent in this round, the best first."""
-        routing, parent, lost = self._routing, self._routing.parent, self._routing.route
+        routing, parent = self._routing, self._routing.parent
         if routing.state == ATTACHED:
             return self._better_parent()
         if routing.state == PROBING and parent is not None:
             others = [each for _, each in self._ranked(True)] if routing.should_leave() else []
             return others or [parent]
-        is_waiting = lost.root == ANY_ROOT and self._mac.round < lost.round + _RETURN_ROUNDS
-        return [
-            each for _, each in self._ranked(True) if each.route_to(lost.base) or not is_waiting
-        ]
+        return [each for _, each in self._ranked(True)]
 
     def choose_inviter(self, inviters: list[int]) -> Neighbour | None:
         """Return the one to join, of the neighbours that have just sent an invitation.
@@ -179,8 +174,8 @@ class Selection:
             return status.has_room and each is not parent and each.misses < 2
         if parent is None or not routing.has_route():
             return routing.is_feasible(theirs) and self._is_good_enough(status, prr)
-        if parent.is_base():  # Another root will refuse if it too has lost the base.
-            return each is not parent and (theirs.hops <= 1 or theirs.base != mine.base)
+        if parent.is_base():  # Unless another has heard it since, the base itself is silent.
+            return each is not parent and theirs.base == mine.base and theirs.round > mine.round + 1
         may_be_below = (
             theirs.shares_root(mine) and theirs.hops > mine.hops + 1 and theirs.round <= mine.round
         )

@@ -23,7 +23,7 @@ from fieldsum.protocol.bitstream import BitReader, MalformedFrameError
 from fieldsum.protocol.frames import Header, Status
 from fieldsum.protocol.hardware import Board, Step
 from fieldsum.protocol.schedule import BASE_COPIES, LEAD_US, UPDATE_COPIES
-from fieldsum.protocol.settings import Provisioning
+from fieldsum.protocol.settings import Place, Provisioning
 
 _CONFIRM_ROUNDS: Final = 8
 """The time came from one frame, which may have been a recording, until a later one agrees."""
@@ -56,7 +56,7 @@ class Sensor:
             mac, neighbours, children, routing, selection, beacons, joining, aggregator
         )
         self._search = Search(mac)
-        self._upkeep = Upkeep(mac, board, neighbours, children, routing)
+        self._upkeep = Upkeep(mac, board, neighbours, children, routing, helping)
         self._probes_uc = 0
         """Spent in this round."""
         self._awaited = 0
@@ -64,27 +64,18 @@ class Sensor:
         self._confirm_by_round = _NEVER
 
     def start(self, now_us: int, clock_is_set: bool) -> Step:
-        mac, place = self.mac, self._place
-        mac.now_us, self._place = now_us, None
+        mac = self.mac
+        mac.now_us = now_us
         self._upkeep.read_thermometer()
         mac.budget.start(now_us, not clock_is_set)
-        if not clock_is_set:
-            self._upkeep.note_restart()
-            self._search.begin(False)
-            return mac.step()
-        self._take_time(now_us, now_us)
-        self._beacons.note_time_found(place is None)
-        if place is not None:
-            for node, percent in place.neighbours:
-                neighbour = self._beacons.discover(node)
-                if neighbour is not None:
-                    neighbour.assume(percent)
-            for node, slot, seat, seats in place.wards:
-                request = frames.Request(node, slot, link.first_frequency(node))
-                request.seat, request.seats = seat, seats
-                self.helping.enlist(request, mac.clock.error_us)
-            self.routing.install(place)
+        if clock_is_set:
+            is_unplanned = self._place is None
+            self._take_time(now_us, now_us)
+            self._beacons.note_time_found(is_unplanned)
             self._uplink.membership.assume(self.children.members())
+        else:
+            self._place = self._upkeep.note_restart() or self._place
+            self._search.begin(False)
         return mac.step()
 
     def wake(self, now_us: int) -> Step:
@@ -163,9 +154,24 @@ class Sensor:
         mac.budget.begin(mac.now_us)
         mac.round = network_us // mac.schedule.round_us
         self.routing.handle(states.TIME_FOUND)
+        if self._place is not None:
+            self._take_place(self._place)
         self._beacons.note_time_found(False)
         mac.set_timer(mac.now_us, radio.ROUND_START, mac.round)
         mac.set_timer(mac.now_us, radio.SOLICIT)
+
+    def _take_place(self, place: Place) -> None:
+        self._place = None
+        for node, percent in place.neighbours:
+            neighbour = self._beacons.discover(node)
+            if neighbour is not None:
+                neighbour.assume(percent)
+        for node, slot, seat, seats in place.wards:
+            request = frames.Request(node, slot, link.first_frequency(node))
+            request.seat, request.seats = seat, seats
+            request.frequency = place.frequencies.get(node, request.frequency)
+            self.helping.enlist(request, self.mac.clock.error_us)
+        self.routing.install(place)
 
     def _begin_round(self, round_: int) -> None:
         mac, routing, schedule = self.mac, self.routing, self.mac.schedule
@@ -202,6 +208,7 @@ class Sensor:
         mac, routing, parent = self.mac, self.routing, self.routing.parent
         self._upkeep.read_thermometer()
         self._beacons.end()
+        self._upkeep.keep_place()
         at_us = mac.clock.local_us(mac.schedule.data_us(mac.node, routing.slot, mac.round))
         mac.reserved_us = at_us
         mac.set_timer(at_us - LEAD_US, radio.SEND_DATA)

@@ -62,7 +62,7 @@ class Settings:
 
 
 class Place:
-    """A sensor's place in the first tree, as planned from a survey.
+    """A sensor's place in the tree, as planned from a survey or as saved in its flash.
 
     It is only a hint. A sensor with a wrong one, or none, finds its place by radio.
     """
@@ -91,6 +91,8 @@ class Place:
         self.helpers = helpers
         self.wards = wards
         """Of each sensor that it helps: the id, the slot, its own seat, and the number of seats."""
+        self.frequencies: dict[int, int] = {}
+        """By id, for those of these sensors that have left their first frequency."""
 
 
 class Provisioning:
