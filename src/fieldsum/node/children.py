@@ -168,8 +168,6 @@ class Children:
             child, attempt, frames.encode_nack(child.wanted, held), at_us, self._reserve(child)
         ):
             child.nacks += 1
-            count = POSITIONS if child.wanted or not held else 0
-            count = count or link.positions(attempt, child.count - len(child.fragments))
             frequency = schedule.data_frequency(node, mac.round, attempt)
             at_us += schedule.reply_us
             mac.expect(
@@ -179,7 +177,7 @@ class Children:
                 frequency,
                 at_us,
                 REPLY_GUARD_US,
-                count,
+                POSITIONS,
                 schedule.spacing_us,
             )
         self._plan_nack(child, attempt + 1)

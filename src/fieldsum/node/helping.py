@@ -7,26 +7,28 @@ beacon. A helper confirms its wards in its own.
 from typing import Final
 
 from fieldsum.node import link
-from fieldsum.node.budget import IMPORTANT, OPTIONAL, USEFUL
+from fieldsum.node.budget import IMPORTANT, USEFUL
 from fieldsum.node.link import Inbound
-from fieldsum.node.mac import NACK_FOR_WARD, WARD_DATA, Mac, Window
+from fieldsum.node.mac import NACK_FOR_WARD, REPLY_GUARD_US, WARD_DATA, Mac, Window
+from fieldsum.node.neighbours import Neighbours
 from fieldsum.protocol import frames
 from fieldsum.protocol.bitstream import BitReader
 from fieldsum.protocol.frames import Beacon, Request
 from fieldsum.protocol.hardware import NEVER_US
-from fieldsum.protocol.schedule import hint
+from fieldsum.protocol.schedule import NACKS, POSITIONS, hint
 
 _MOST_WARDS: Final = 7
-_FEWEST_WARDS: Final = 2
-_WEIGHT_PER_WARD: Final = 32
-"""A leaf takes the most wards, and a relay one fewer for so much weight."""
+_LEAST_PRR: Final = 110
+"""It refuses a ward whose parent it hears worse than this, in 256ths."""
 _WARD_WEIGHT: Final = 16
 _LEASE_ROUNDS: Final = 6
 """A ward that is not heard for so long is given up."""
 _PARENT_GUARD_US: Final = 1_500
 """How far a ward's parent's clock may be from the ward's."""
+_LIGHT_TURNS: Final = 2
+_HEAVY_TURNS: Final = 3
 _HEAVY_WEIGHT: Final = 64
-"""A helper of this weight keeps half its budget for itself, but for a ward twice as heavy."""
+"""It listens for so many NACKs, by whether its ward has this weight."""
 
 
 def helper_hint(helper: int, ward: int) -> int:
@@ -41,9 +43,17 @@ class Ward(Inbound):
         self.weight = 0
         self.repair = link.Repair(node, 0, 1, 0, 0, 0)
 
+    def await_nacks(self, mac: Mac, guard_us: int) -> None:
+        self.repair = link.Repair(self.node, self.seat, self.seats, self.due_us, guard_us, NEVER_US)
+        self.listen_after(mac, 0)
+
+    def listen_after(self, mac: Mac, heard: int) -> None:
+        self.repair.listen(mac, heard, _HEAVY_TURNS if self.weight > _HEAVY_WEIGHT else _LIGHT_TURNS)
+
 
 class Helping:
-    def __init__(self, mac: Mac) -> None:
+    def __init__(self, mac: Mac, neighbours: Neighbours) -> None:
+        self._neighbours = neighbours
         self.wards: dict[int, Ward] = {}
         self._own_weight = 0
         self._mac = mac
@@ -51,13 +61,21 @@ class Helping:
     def note_beacon(self, beacon: Beacon, error_us: int) -> None:
         """Take up, or give up, the duty that a beacon gives this sensor."""
         status, name = beacon.status, helper_hint(self._mac.node, beacon.sender)
-        if name not in beacon.helpers or status.parent == self._mac.node:
+        if name not in beacon.helpers:
             self.wards.pop(beacon.sender, None)
             return
         request = Request(beacon.sender, status.slot, status.frequency)
         request.seat, request.seats = 1 + beacon.helpers.index(name), 1 + len(beacon.helpers)
-        request.weight = status.weight
-        self.enlist(request, error_us)
+        request.weight, request.parent = status.weight, status.parent
+        self.consider(request, error_us)
+
+    def consider(self, request: Request, error_us: int) -> None:
+        """Take up a duty, unless the ward is wrong to think that its parent is within reach."""
+        parent = self._neighbours.all.get(request.parent)
+        if parent is not None and parent.inbound() >= _LEAST_PRR:
+            self.enlist(request, error_us)
+        else:
+            self.wards.pop(request.sender, None)
 
     def enlist(self, request: Request, error_us: int) -> None:
         """Take up a duty. If that makes too many, give up the lightest ward."""
@@ -65,7 +83,7 @@ class Helping:
         ward = wards[node] = wards.get(node) or Ward(node, error_us)
         ward.slot, ward.frequency, ward.weight = request.slot, request.frequency, request.weight
         ward.seat, ward.seats, ward.misses = request.seat, request.seats, 0
-        while len(wards) > max(_FEWEST_WARDS, _MOST_WARDS - self._own_weight // _WEIGHT_PER_WARD):
+        if len(wards) > _MOST_WARDS:
             del wards[min([(each.weight, each.node) for each in wards.values()])[1]]
 
     def weight(self) -> int:
@@ -83,9 +101,10 @@ class Helping:
                 del self.wards[ward.node]
             elif not mac.would_deafen(at_us, at_us + schedule.spacing_us * ward.count // 2, -1):
                 ward.listen(mac, WARD_DATA)
+                ward.await_nacks(mac, _PARENT_GUARD_US + ward.guard_us(mac))
 
     def hear(self, window: Window, started_us: int, frame: bytes) -> None:
-        """Keep a fragment, and with the first of them begin to listen for NACKs."""
+        """Keep a fragment, and with the first of them correct the times of the NACKs."""
         mac, ward = self._mac, self.wards.get(window.peer)
         if ward is None:
             return
@@ -95,12 +114,8 @@ class Helping:
             header = frames.read_header(BitReader(frame[1:]), mac.round)
             if header.next_slot:
                 ward.slot, ward.frequency = header.next_slot, header.next_frequency
-        if is_first:
-            guard_us = _PARENT_GUARD_US + ward.error_us + 2 * mac.clock.error_us
-            ward.repair = link.Repair(
-                ward.node, ward.seat, ward.seats, ward.due_us, guard_us, NEVER_US
-            )
-            ward.repair.listen(mac, ward.weight > _HEAVY_WEIGHT > self._own_weight)
+        if is_first and window.attempt == 0:
+            ward.await_nacks(mac, _PARENT_GUARD_US + ward.error_us + 2 * mac.clock.error_us)
 
     def answer(self, window: Window, started_us: int, flags: int, held: int) -> None:
         """Repeat the fragments that it is this helper's turn to."""
@@ -108,12 +123,18 @@ class Helping:
         if ward is None or flags:
             mac.close_windows(NACK_FOR_WARD, window.peer)
             return
-        ward.repair.listen(mac, True)
+        attempt, frequency = window.attempt, window.listen.frequency
+        ward.listen_after(mac, attempt)
         missing = [index for index in range(ward.count) if not held >> index & 1]
-        reserve = OPTIONAL if self._own_weight > _HEAVY_WEIGHT else USEFUL
-        reserve = IMPORTANT if ward.weight >= 2 * self._own_weight else reserve
-        for position, index in link.turns(ward.seat, ward.seats, window.attempt, missing):
-            at_us = started_us + schedule.reply_us + position * schedule.spacing_us
-            frame = ward.fragments.get(index)
+        reserve = IMPORTANT if attempt > 1 and ward.weight >= self._own_weight else USEFUL
+        first_us = started_us + schedule.reply_us
+        for position, index in link.turns(ward.seat, ward.seats, attempt, missing):
+            at_us, frame = first_us + position * schedule.spacing_us, ward.fragments.get(index)
+            if frame is None and position == 0 and attempt >= link.FIRST_RELAY:
+                context = link.nack_context(NACKS + attempt)
+                frame = mac.signer.seal(mac.round, ward.node, context, frames.encode_nack(0, held))
             if frame and not mac.would_deafen(at_us, at_us + mac.settings.air_us(len(frame)), -1):
-                mac.send_sealed(window.listen.frequency, frame, at_us, reserve)
+                mac.send_sealed(frequency, frame, at_us, reserve)
+        if len(ward.fragments) < ward.count:
+            at_us = first_us + (POSITIONS - 1) * schedule.spacing_us
+            mac.expect(WARD_DATA, ward.node, attempt, frequency, at_us, REPLY_GUARD_US)

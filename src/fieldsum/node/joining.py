@@ -143,7 +143,7 @@ class Joining:
             return
         request = Request(mac.node, routing.slot, routing.frequency)
         request.seat, request.seats = 1 + routing.helpers.index(node), 1 + len(routing.helpers)
-        request.weight = routing.weight()
+        request.weight, request.parent = routing.weight(), routing.status().parent
         frequency, body = (
             mac.schedule.control_frequency(node, mac.round),
             request.encode(frames.RECRUIT),

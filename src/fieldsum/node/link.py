@@ -21,9 +21,10 @@ STRANGER_GUARD_US: Final = 8_000
 _LEAST_GUARD_US: Final = 1_500
 _WIDEST_GUARD_US: Final = 100_000
 _MISS_GUARD_US: Final = 3_000
-_FIRST_TURNS: Final = 3
-_PLAIN_NACKS: Final = 2
-"""The first NACKs for one fragment are answered twice, and later ones in every position."""
+_MANY_SEATS: Final = 4
+"""With so many, two helpers answer the first NACK, and spare the child."""
+FIRST_RELAY: Final = 2
+"""From this attempt, a helper that lacks the message passes the NACK on to the child."""
 
 
 def first_frequency(node: int) -> int:
@@ -124,19 +125,20 @@ def nack_context(attempt: int) -> int:
     return frames.NACK + attempt
 
 
-def positions(attempt: int, missing: int) -> int:
-    """Return how many frames answer a NACK for so many fragments."""
-    return POSITIONS - 1 if attempt <= _PLAIN_NACKS and missing == 1 else POSITIONS
-
-
 def turns(seat: int, seats: int, attempt: int, missing: list[int]) -> list[tuple[int, int]]:
-    """Return the position and the fragment of each answer that a seat gives to a NACK."""
-    first = sum([positions(earlier, 1) for earlier in range(1, attempt)])
+    """Return the position and the fragment of each answer that a seat gives to a NACK.
+
+    Two helpers answer, in rotation, and then the child. A first NACK for one fragment gets only two.
+    """
+    helpers, order = seats - 1, [CHILD_SEAT] * POSITIONS
+    if helpers:
+        order[0], order[1] = 1 + (attempt - 1) % helpers, 1 + (attempt - 1 + helpers // 2) % helpers
+    if attempt == 1 and len(missing) == 1:
+        order[2 if seats >= _MANY_SEATS else 1] = -1
     answers: list[tuple[int, int]] = []
-    for position in range(positions(attempt, len(missing)) if missing else 0):
-        fragment = missing[position % len(missing)]
-        is_new = fragment not in [answer[1] for answer in answers]
-        if (first + position) % seats == seat and is_new:
+    for position in range(POSITIONS if missing else 0):
+        fragment = missing[(attempt + position) % len(missing)]
+        if order[position] == seat and fragment not in [answer[1] for answer in answers]:
             answers.append((position, fragment))
     return answers
 
@@ -144,8 +146,8 @@ def turns(seat: int, seats: int, attempt: int, missing: list[int]) -> list[tuple
 class Repair:
     """One seat's windows for the NACKs of one message.
 
-    Most messages need none. So unless much is at stake, it listens for only its first few turns
-    until it has heard one.
+    Most messages need none, so it listens for only a few beyond the last that it has heard. A NACK
+    that a helper passes on is numbered `NACKS` higher.
     """
 
     def __init__(
@@ -158,19 +160,21 @@ class Repair:
         self._guard_us = guard_us
         self._last_us = last_us
         """No exchange that ends after this is of use."""
-        self._attempt = 0
 
-    def listen(self, mac: Mac, is_wide: bool) -> None:
-        """Open the first few windows, or all that are left."""
-        schedule, left = mac.schedule, NACKS if is_wide else _FIRST_TURNS
-        purpose = NACK_FOR_ME if self._seat == CHILD_SEAT else NACK_FOR_WARD
-        while left and self._attempt < NACKS:
-            attempt = self._attempt = self._attempt + 1
+    def listen(self, mac: Mac, heard: int, direct: int, relayed: int = 0) -> None:
+        """Listen for so many NACKs from the parent, and from helpers, after attempt `heard`."""
+        schedule, is_child = mac.schedule, self._seat == CHILD_SEAT
+        purpose = NACK_FOR_ME if is_child else NACK_FOR_WARD
+        mac.close_windows(purpose, self._child)
+        for attempt in range(heard + 1, NACKS + 1):
             at_us = self._sent_us + schedule.nack_us(self._child, mac.round, attempt)
-            is_turn = (
-                self._seat == CHILD_SEAT or len(turns(self._seat, self._seats, attempt, [0])) > 0
-            )
-            if is_turn and at_us + schedule.exchange_us <= self._last_us:
-                frequency = schedule.data_frequency(self._child, mac.round, attempt)
+            if direct + relayed == 0 or at_us + schedule.exchange_us > self._last_us:
+                break
+            frequency = schedule.data_frequency(self._child, mac.round, attempt)
+            if direct and (is_child or turns(self._seat, self._seats, attempt, [0])):
                 mac.expect(purpose, self._child, attempt, frequency, at_us, self._guard_us)
-                left -= 1
+                direct -= 1
+            if relayed and attempt >= FIRST_RELAY:
+                at_us += schedule.reply_us
+                mac.expect(purpose, self._child, NACKS + attempt, frequency, at_us, self._guard_us)
+                relayed -= 1

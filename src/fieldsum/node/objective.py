@@ -42,7 +42,7 @@ _TOO_BUSY: Final = (8, 8, 7, 5)
 _BOTH_SIDES: Final = 120
 _SURE: Final = 4
 """Of those that only one side lists, about one in so many is really in touch with the parent."""
-_MOST_RECRUITS: Final = 3
+_MOST_RECRUITS: Final = 2
 """A neighbour that has left so many requests unconfirmed is not asked again for a while."""
 
 

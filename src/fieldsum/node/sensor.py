@@ -22,7 +22,7 @@ from fieldsum.protocol import frames
 from fieldsum.protocol.bitstream import BitReader, MalformedFrameError
 from fieldsum.protocol.frames import Header, Status
 from fieldsum.protocol.hardware import Board, Step
-from fieldsum.protocol.schedule import BASE_COPIES, LEAD_US, UPDATE_COPIES
+from fieldsum.protocol.schedule import BASE_COPIES, LEAD_US, NACKS, UPDATE_COPIES
 from fieldsum.protocol.settings import Place, Provisioning
 
 _CONFIRM_ROUNDS: Final = 8
@@ -45,7 +45,7 @@ class Sensor:
         self.neighbours = neighbours = Neighbours(node)
         self.children = children = Children(mac, self._add_child)
         self.routing = routing = Routing(mac, neighbours, children)
-        self.helping = helping = Helping(mac)
+        self.helping = helping = Helping(mac, neighbours)
         self._uplink = Uplink(mac, aggregator)
         self._selection = selection = Selection(mac, neighbours, children, routing)
         self._beacons = beacons = Beacons(
@@ -301,7 +301,7 @@ class Sensor:
         request = read_request(self.mac, frame)
         if request is not None:
             self._beacons.discover(request.sender, True)
-            self.helping.enlist(request, link.STRANGER_GUARD_US)
+            self.helping.consider(request, link.STRANGER_GUARD_US)
 
     def _hear_nack(self, window: Window, started_us: int, body: bytes) -> None:
         flags, held = frames.decode_nack(body)
@@ -312,7 +312,8 @@ class Sensor:
             self.routing.note_acknowledged()
             self.mac.close_windows(radio.NACK_FOR_ME, self.mac.node)
         else:
-            self.routing.note_alive()
+            if window.attempt <= NACKS:
+                self.routing.note_alive()
             self._uplink.answer(window.attempt, started_us, flags, held)
 
     def _hear_parent(self, window: Window, started_us: int, body: bytes) -> None:

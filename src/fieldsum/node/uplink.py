@@ -12,8 +12,11 @@ from fieldsum.protocol.bitstream import BitWriter
 from fieldsum.protocol.frames import Header
 from fieldsum.protocol.health import HealthReport
 from fieldsum.protocol.membership import MemberSender
-from fieldsum.protocol.schedule import POSITIONS
+from fieldsum.protocol.schedule import NACKS, POSITIONS
 
+_LIGHT_WINDOWS: Final = (2, 2)
+_HEAVY_WINDOWS: Final = (3, 4)
+"""For how many NACKs it listens: from its parent, and from its helpers."""
 _MOST_FRAGMENTS: Final = 4
 """Every fragment must arrive, at every hop, so a longer message is more often lost."""
 _KEPT_FOR_REPAIR: Final = 1
@@ -70,12 +73,14 @@ class Uplink:
         self._repair = link.Repair(
             mac.node, link.CHILD_SEAT, self.seats, sent_us, guard_us, deadline_us
         )
-        self._repair.listen(mac, len(self._members) >= HEAVY_LOAD)
+        self._listen(0)
 
     def answer(self, attempt: int, started_us: int, flags: int, held: int) -> None:
         """Send what a NACK asks for. Helpers cannot if it wants a message that they never heard."""
         schedule = self._mac.schedule
-        self._repair.listen(self._mac, True)
+        if attempt > NACKS:
+            attempt, started_us = attempt - NACKS, started_us - schedule.reply_us
+        self._listen(attempt)
         if flags & ~self._flags:
             if flags & ~self._flags & frames.WANT_MEMBERS:
                 self.membership.reset()
@@ -89,6 +94,12 @@ class Uplink:
         for position, index in turns:
             at_us = started_us + schedule.reply_us + position * schedule.spacing_us
             self._send_fragment(attempt, index, at_us)
+
+    def _listen(self, heard: int) -> None:
+        direct, relayed = _HEAVY_WINDOWS if len(self._members) >= HEAVY_LOAD else _LIGHT_WINDOWS
+        if self.seats == 1:
+            direct, relayed = direct + relayed, 0
+        self._repair.listen(self._mac, heard, direct, relayed)
 
     def _send_fragment(self, attempt: int, index: int, at_us: int) -> None:
         mac = self._mac

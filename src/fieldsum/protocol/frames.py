@@ -378,6 +378,7 @@ class Request:
         self.seat = 0
         self.seats = 0
         self.weight = 0
+        self.parent = 0
         """Of a recruit: the helper's place among those that repeat the sender's message."""
 
     def encode(self, kind: int) -> bytes:
@@ -387,6 +388,8 @@ class Request:
         writer.fixed(self.frequency, FREQUENCY_BITS)
         writer.fixed((self.seat << 3 | self.seats) << 1 | (1 if self.is_urgent else 0), 7)
         _write_scaled(writer, self.weight, 0)
+        if kind == RECRUIT:
+            writer.golomb(self.parent, _ID_ORDER)
         return writer.to_bytes()
 
 
@@ -396,6 +399,7 @@ def decode_request(body: bytes) -> Request:
     request = Request(sender, slot, reader.fixed(FREQUENCY_BITS))
     request.seat, request.seats = reader.fixed(3), max(1, reader.fixed(3))
     request.is_urgent, request.weight = reader.fixed(1) == 1, _read_scaled(reader, 0)
+    request.parent = _read_id(reader) if body[0] == RECRUIT else 0
     return request
 
 
