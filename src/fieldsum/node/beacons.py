@@ -25,13 +25,13 @@ from fieldsum.protocol.schedule import BEACON_ROUNDS, LEAD_US, RENDEZVOUS, choic
 _SCAN_ROUNDS: Final = 2 * BEACON_ROUNDS
 """It scans for so long after it finds the time, and hears every neighbour for as long again."""
 _SAMPLED_BEACONS: Final = 6
-_HALVING_LOAD: Final = 64
+_HALVING_WEIGHT: Final = 48
 """In three rounds a leaf samples so many beacons, and a relay with this load half as many."""
 _CHECK_CYCLES: Final = 3
 """Of a child, helper or ward that gives no trouble, it hears one beacon in so many."""
 _GOSSIP_ODDS: Final = (2, 8)
 """It tries one name in so many: with room in its table, and with none."""
-_WEIGHT_PER_BUSY: Final = 32
+_WEIGHT_PER_BUSY: Final = 24
 _PARDON_ROUNDS: Final = 24
 """In this time, one unconfirmed request to be a helper is forgotten."""
 
@@ -135,7 +135,7 @@ class Beacons:
             self._alert_until_round = mac.round + _SCAN_ROUNDS
         needed, sampled = self._needed(), _SAMPLED_BEACONS
         if routing.has_route():
-            sampled = sampled * _HALVING_LOAD // (_HALVING_LOAD + routing.load())
+            sampled = sampled * _HALVING_WEIGHT // (_HALVING_WEIGHT + routing.weight() - 1)
             sampled = len(table) if self.is_alert() or self._selection.is_restless() else sampled
         credit_us = min(self._credit_us + self.listening_budget_us(), _MOST_CREDIT_US)
         self._credit_us = credit_us if routing.state == DETACHED else 0
@@ -192,15 +192,13 @@ class Beacons:
     def _needed(self) -> list[int]:
         """Return the neighbours whose beacon it must hear in this round."""
         routing, table = self._routing, self._neighbours.all
-        cycle, is_heavy = (
-            self._mac.round // BEACON_ROUNDS % _CHECK_CYCLES,
-            routing.load() >= HEAVY_LOAD,
-        )
-        nodes = [self._selection.watched, routing.parent.node if routing.parent else -1]
+        cycle, nodes = self._mac.round // BEACON_ROUNDS % _CHECK_CYCLES, [self._selection.watched]
+        if routing.parent is not None and (routing.misses or cycle == 2 or not routing.has_route()):
+            nodes.append(routing.parent.node)
         nodes += [child.node for child in self._children.all if child.misses or cycle == 0]
         nodes += [ward.node for ward in self._helping.wards.values() if ward.misses or cycle == 1]
         helpers = [table[node] for node in routing.helpers if node in table]
-        return nodes + [h.node for h in helpers if h.recruits or h.misses or is_heavy or cycle == 0]
+        return nodes + [h.node for h in helpers if h.recruits or h.misses or cycle == 0]
 
 
 def send_beacon(

@@ -15,6 +15,7 @@ would rush to whichever root was lightest. journal/balancing-the-tree.md has the
 from typing import Final
 
 from fieldsum.node.neighbours import Neighbour
+from fieldsum.protocol.bitstream import bit_length
 from fieldsum.protocol.frames import MAX_BUSY, MAX_HELPERS, Status
 
 HOP: Final = 16
@@ -32,14 +33,13 @@ LOSS_SCALE: Final = 28
 """A link that falls this far short of sound costs two more hops, and twice as far, twenty."""
 _UNHELPED_HOPS: Final = (12, 5, 2, 1)
 """What a link costs for the fades that it cannot get round, by its number of helpers."""
-_HELPER_LOADS: Final = (0, 0, 0, 4)
-"""The load from which a sensor asks for a first, second, third and fourth helper."""
+_TOO_BUSY: Final = (9, 7, 4, 1)
+"""A leaf asks no neighbour this busy to be its first, second, third or fourth helper. A relay goes
+one higher for each fourfold load."""
 _BUSY_PENALTY: Final = 3
 _LOYALTY: Final = 40
 """With `_BUSY_PENALTY`, in 256ths of a helper's PRR: how much better another must be."""
-_TOO_BUSY: Final = (8, 8, 7, 5)
-"""A neighbour this busy is not asked to be the first, second, third or fourth helper."""
-_BOTH_SIDES: Final = 120
+_BOTH_SIDES: Final = 70
 _SURE: Final = 4
 """Of those that only one side lists, about one in so many is really in touch with the parent."""
 _MOST_RECRUITS: Final = 2
@@ -85,9 +85,8 @@ def possible_helpers(good: list[Neighbour], parent: Neighbour, bits: list[int]) 
     found = {}
     for each in good:
         if each is not parent and each.status is not None and each.lists(bits):
-            sides = (1 if each.lists(parent.bits) else 0) + (1 if parent.lists(each.bits) else 0)
-            if sides and not each.is_base() and each.recruits < _MOST_RECRUITS:
-                found[each.node] = sides
+            if each.lists(parent.bits) and not each.is_base() and each.recruits < _MOST_RECRUITS:
+                found[each.node] = 2 if parent.lists(each.bits) else 1
     return found
 
 
@@ -105,16 +104,14 @@ def choose_helpers(
     """
     scores = []
     for node, sides in possible.items():
-        status = table[node].status
-        busy = MAX_BUSY if status is None else status.busy
-        score = min(table[node].inbound(), SOUND_PRR) - _BUSY_PENALTY * busy * busy
-        score += _LOYALTY + draw % _LOYALTY if node in present else 0
-        scores.append((-score - _BOTH_SIDES * sides, node))
-    wanted = len([least for least in _HELPER_LOADS[:MAX_HELPERS] if load >= least])
+        each, is_present = table[node], node in present
+        busy = MAX_BUSY if each.status is None else each.status.busy - (1 if is_present else 0)
+        score = min(each.inbound(), SOUND_PRR) + _BOTH_SIDES * sides - _BUSY_PENALTY * busy * busy
+        score += _LOYALTY + draw % _LOYALTY if is_present else 0
+        scores.append((-score, node, busy))
     chosen: list[int] = []
-    for _, node in sorted(scores)[:wanted]:
-        status = table[node].status
-        if status is None or status.busy < _TOO_BUSY[len(chosen)]:
+    for _, node, busy in sorted(scores)[:MAX_HELPERS]:
+        if busy < _TOO_BUSY[len(chosen)] + bit_length(load) // 2:
             chosen.append(node)
     new = [node for node in chosen if node not in present]
     seated = [node if node in chosen else new.pop(0) if new else -1 for node in present]
