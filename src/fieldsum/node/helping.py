@@ -48,7 +48,9 @@ class Ward(Inbound):
         self.listen_after(mac, 0)
 
     def listen_after(self, mac: Mac, heard: int) -> None:
-        self.repair.listen(mac, heard, _HEAVY_TURNS if self.weight > _HEAVY_WEIGHT else _LIGHT_TURNS)
+        self.repair.listen(
+            mac, heard, _HEAVY_TURNS if self.weight > _HEAVY_WEIGHT else _LIGHT_TURNS
+        )
 
 
 class Helping:

@@ -80,13 +80,14 @@ def path_cost(status: Status, load: int, others: int, is_parent: bool) -> int:
 def possible_helpers(good: list[Neighbour], parent: Neighbour, bits: list[int]) -> dict[int, int]:
     """Return the `good` neighbours that hear this sensor and are in touch with a parent.
 
-    Each has 2 if both it and the parent list the other, and 1 if only one does: tables are finite.
+    Each has 2 if the parent lists it too, and 1 if not: tables are finite.
     """
     found = {}
     for each in good:
-        if each is not parent and each.status is not None and each.lists(bits):
-            if each.lists(parent.bits) and not each.is_base() and each.recruits < _MOST_RECRUITS:
-                found[each.node] = 2 if parent.lists(each.bits) else 1
+        is_sensor = each is not parent and each.status is not None and not each.is_base()
+        is_between = is_sensor and each.lists(bits) and each.lists(parent.bits)
+        if is_between and each.recruits < _MOST_RECRUITS:
+            found[each.node] = 2 if parent.lists(each.bits) else 1
     return found
 
 
