@@ -169,3 +169,41 @@ def test_with_the_only_base_gone_nobody_counts_to_infinity(seed):
     for _ in range(3 * HOUR):
         plot.run(1)
         assert plot.parents() == {}
+
+
+@pytest.mark.parametrize("flash", ["kept", "stale"])
+def test_a_relay_that_restarts_resumes_its_place_and_nobody_moves(flash):
+    plot = Plot(ladder(6))
+    plot.run(3 * HOUR)
+    parents = plot.parents()
+    plot.fault("restart", parents[parents[parents[0]]], rounds=0.15, after_s=300, flash=flash)
+    plot.run(2)
+    for _ in range(HOUR):
+        assert plot.run(1).all()
+        assert plot.parents() == parents
+    plot.check()
+
+
+def test_the_subtree_of_a_relay_that_has_forgotten_its_place_keeps_its_route():
+    plot = Plot(ladder(6))
+    plot.run(3 * HOUR)
+    parents = plot.parents()
+    relay = parents[parents[parents[0]]]
+    plot.fault("restart", relay, rounds=0.15, flash="blank")
+    for _ in range(HOUR):
+        plot.run(1)
+        assert set(plot.parents()) | {relay} == set(parents)
+    assert plot.run(HOUR).all()
+    plot.check()
+
+
+def test_all_are_heard_in_the_first_round_after_a_base_was_off_for_three():
+    """It comes back after the join requests of that round, so its tree must have waited."""
+    plot = Plot([*ladder(4), (0, 9), (1, 9)], bases=2)
+    plot.run(3 * HOUR)
+    parents = plot.parents()
+    plot.fault("base_outage", 8, rounds=2.5, after_s=390)
+    plot.run(3)
+    assert plot.run(1).all()
+    assert plot.parents() == parents
+    plot.check()

@@ -236,7 +236,9 @@ class Routing:
         theirs = parent.status.route
         planned = self.next_slot or self.slot
         slot = mac.schedule.slot_under(mac.node, planned, parent.slot)
-        if not theirs.exists():
+        if not theirs.exists() and theirs.hops == MAX_HOPS:  # It has restarted, and has no place.
+            self.note_silence(max(0, _LEAVE - self.misses))
+        elif not theirs.exists():
             self.route.base, self.route.round = theirs.base, max(self.route.round, theirs.round)
             self.route.root = theirs.root
             self.handle(ROUTE_LOST)
@@ -261,7 +263,7 @@ class Routing:
         self.handle(ROUTE_CONFIRMED)
 
     def note_alive(self) -> None:
-        """Take a NACK as proof that the parent is there, though not that it hears."""
+        """Take a NACK or a beacon as proof that the parent is there, though not that it hears."""
         self.misses = min(self.misses, 1)
 
     def note_silence(self, frames_: int = 1) -> None:
@@ -412,6 +414,8 @@ class Routing:
         if parent is None or parent.status is None or not self.has_route():
             return
         theirs = parent.status.route
+        if not theirs.exists():
+            return
         route.is_calibrated = route.is_calibrated and theirs.is_calibrated
         route.cost, route.hops = min(NO_ROUTE - HOP, theirs.cost + self._link_cost), theirs.hops + 1
         route.base, route.round = theirs.base, theirs.round

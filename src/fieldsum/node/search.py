@@ -91,10 +91,14 @@ class Search:
         """Listen through a data phase after a search, if others are probably still searching.
 
         Where neighbours are few, one may have nobody else to hear, and so it listens for longer.
+        If only its clock had drifted, it still knows them, and listens only if most are silent.
         """
         mac = self._mac
         if self.rounds and not mac.budget.is_recovering(mac.now_us):
             self._phases_left = _PHASES if neighbours.are_few() else int(self.has_waited_long())
+            if self._has_rough_time:
+                heard = neighbours.count(True) + neighbours.count(False)
+                self._phases_left = int(2 * heard < len(neighbours.all))
             self.rounds = 0
         if self._phases_left:
             self._phases_left -= 1

@@ -39,6 +39,8 @@ _PUSH_COST: Final = 2 * HOP
 _NEW_HELPER_COST: Final = HOP
 _SCATTER: Final = 2 * HOP
 """Chance added to each cost, or all who need a parent at once would ask the same one."""
+_DEARER_PERCENT: Final = 5
+"""For each frame missed from its parent, a sensor would take a route this much over the best."""
 
 # A detached sensor is less choosy with each round for which it has had offers.
 _FIRST_LINK_COST: Final = 3 * HOP
@@ -77,8 +79,11 @@ class Selection:
         if routing.state == ATTACHED:
             return self._better_parent()
         if routing.state == PROBING and parent is not None:
-            others = [each for _, each in self._ranked(True)] if routing.should_leave() else []
-            return others or [parent]
+            ranked = self._ranked(True) if routing.should_leave() else []
+            percent = 100 + _DEARER_PERCENT * routing.misses
+            return [each for cost, each in ranked if 100 * cost <= percent * ranked[0][0]] or [
+                parent
+            ]
         return [each for _, each in self._ranked(True)]
 
     def choose_inviter(self, inviters: list[int]) -> Neighbour | None:

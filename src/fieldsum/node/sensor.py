@@ -402,6 +402,7 @@ class Sensor:
         self.children.note_status(neighbour.node, status)
         if neighbour is self.routing.parent:
             self._aggregator.set_feedback(status.feedback)
+            self.routing.note_alive()
             self.routing.follow_parent()
             self._updates.plan()
 

@@ -86,7 +86,7 @@ class Upkeep:
         peers: list[Peer] = [parent]
         peers.extend(children)
         links = [(each.node, each.slot, each.frequency) for each in peers]
-        links.append((self._mac.node, routing.slot, routing.frequency))
+        links.append((routing.load(), routing.slot, routing.frequency))
         if links != self._links or self._rounds_on % self._rounds(_SAVE_HOURS) == 0:
             wards, heard = [ward for _, ward in sorted(self._helping.wards.items())], [parent]
             heard += [each for each in self._neighbours.good() if each is not parent]
