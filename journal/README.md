@@ -27,6 +27,7 @@ and are not in this repository. `fieldsum example` writes worlds of our own in t
 - [Choosing the code](choosing-the-code.md): sparse sums that can be cut short, against four rivals, of which one wins on bytes.
 - [Sizing the sums](sizing-the-sums.md): each sensor estimates its own change, and the root decides in the same round.
 - [Refreshing a branch](refreshing-a-branch.md): sending whole values again without choking the path, and overload.
+- [A heavy branch](a-heavy-branch.md): coarse cells by the root's load, and one rule for refreshing.
 - [Choosing the quantiser's cell](choosing-the-cell.md): twice the tolerance, and cut where counts need it.
 - [Bounding the unheard](bounding-the-unheard.md): one calibrated prediction and one worst case, against five rivals.
 - [Who is a suspect](who-is-a-suspect.md): four tests with no memory, and what they cost in useful answers.

@@ -1,5 +1,7 @@
 # Refreshing a branch
 
+This is the design of commit 6e7f6ee. [A heavy branch](a-heavy-branch.md) replaced it.
+
 Sums are useless to a base that lacks the sensors' recent values: at the start, after it restarts,
 and when a subtree comes from another base. The sensors must then send whole values once, at six
 times the bits. For 100 sensors that is one longer frame. For 1,000 behind one bridge it is more than

@@ -105,7 +105,7 @@ class Gathering:
 
     def make_node(self, sensor: int) -> Aggregator:
         node = Aggregator(sensor, _key(sensor), SEED, self.field.grids, self.exact.get(sensor, 0))
-        node.sustainable_bits = self.conditions.sustainable_bits
+        node.fragment_bits = self.conditions.sustainable_bits
         return node
 
     def make_base(self) -> Decoder:
@@ -119,7 +119,6 @@ class Gathering:
 
     def move(self, sensor: int, parent: int) -> None:
         self.parents[sensor] = parent
-        self.nodes[sensor].note_new_parent()
         self.depths = [len(self.path(sensor)) for sensor in range(len(self.parents))]
 
     def run(self, rounds=None) -> "Gathering":
@@ -153,41 +152,44 @@ class Gathering:
         started, decoding = time.process_time(), self.tally.seconds["base"]
         children: list[list[int]] = [[] for _ in self.nodes]
         longest_child = [0] * len(self.nodes)
-        for sensor, row in enumerate(self.field.steps[round].tolist()):
-            node = self.nodes[sensor]
+        paths = [[sensor, *self.path(sensor)] for sensor in range(len(self.nodes))]
+        peaks = Counter(path[-2] for path in paths)
+        for sensor, parent in enumerate(self.parents):
+            if parent >= 0:
+                children[parent].append(sensor)
+        for sensor, node in enumerate(self.nodes):
+            path = paths[sensor]
             node.begin(round)
-            node.add_own([None if steps < 0 else steps for steps in row])
-            if self.parents[sensor] >= 0:
-                children[self.parents[sensor]].append(sensor)
+            node.note_place(path[1] % 2**24, -path[-1], peaks[path[-2]], children[sensor])
+        for sensor in np.argsort(self.depths, kind="stable").tolist():
+            if self.nodes[sensor].feedback_is_urgent():
+                self.tally.counts["updates"] += 1
+                self._tell_children(sensor, children)
         for sensor in np.argsort(self.depths, kind="stable")[::-1].tolist():
             node, parent = self.nodes[sensor], self.parents[sensor]
+            row = self.field.steps[round, sensor].tolist()
+            node.add_own([None if steps < 0 else steps for steps in row])
             ids, payload = node.encode(self.conditions.max_bits, parent < 0)
             self._tell_children(sensor, children)
-            if sensor in self.silent or self.rng.random() < self.conditions.loss or not ids:
-                node.note_undelivered()
-            elif parent >= 0:
+            is_lost = sensor in self.silent or self.rng.random() < self.conditions.loss or not ids
+            node.note_outcome(not is_lost)
+            if is_lost:
+                continue
+            if parent >= 0:
                 self.nodes[parent].add_child(sensor, ids, BitReader(payload.to_bytes()))
                 longest_child[parent] = max(longest_child[parent], payload.length)
             else:
                 self._decode(round, sensor, ids, payload)
                 self.tally.roots[-1]["child_bits"] = longest_child[sensor]
                 node.set_feedback(self.bases[parent].feedback(sensor))
-                if node.feedback_is_urgent():
-                    self._beacon(sensor, children, hops=5)
         elapsed = time.process_time() - started
         self.tally.seconds["sensors"] += elapsed - (self.tally.seconds["base"] - decoding)
 
-    def _tell_children(self, sensor: int, children: list[list[int]], hops: int = 5) -> None:
+    def _tell_children(self, sensor: int, children: list[list[int]]) -> None:
         value = self.nodes[sensor].feedback()
         for child in children[sensor]:
             if self.rng.random() < self.conditions.overhearing:
                 self.nodes[child].set_feedback(value)
-                if hops and self.nodes[child].feedback_is_urgent():
-                    self._beacon(child, children, hops - 1)
-
-    def _beacon(self, sensor: int, children: list[list[int]], hops: int) -> None:
-        self.tally.counts["beacons"] += 1
-        self._tell_children(sensor, children, hops)
 
     def _decode(self, round: int, root: int, ids: list[int], payload) -> None:
         started, base = time.process_time(), self.bases[self.parents[root]]
@@ -232,7 +234,7 @@ class Gathering:
             "ever %": 100 * np.mean(delay >= 0),
             "coarse %": 100 * ((self.high - self.low)[warm_up:] >= finest)[known].mean(),
             "asked again %": 100 * roots.asked_again.mean(),
-            "beacons": self.tally.counts["beacons"],
+            "updates": self.tally.counts["updates"],
             "wrong": self.wrong(),
             "sensor us": 1e6 * self.tally.seconds["sensors"] / self.arrived.size,
             "base us": 1e6 * self.tally.seconds["base"] / self.arrived.size,

@@ -89,7 +89,7 @@ def test_it_cannot_repeat_another_sensors_reading_in_a_later_round(bench):
 def test_it_cannot_alter_coarsen_or_blank_a_reading_that_it_relays(bench):
     altered, coarsened, blanked = (bench.merged(100, bench.group(VICTIM, 200)) for _ in range(3))
     altered.values[0][VICTIM] += 1
-    coarsened.coarsening[VICTIM] = 1
+    coarsened.coarse.add(VICTIM)
     del blanked.values[0][VICTIM]
     for group in (altered, coarsened, blanked):
         assert not bench.accepted(group)

@@ -1,80 +1,119 @@
-"""Remember whose readings went up through this relay, to judge what the base still knows."""
+"""Judge what the base still knows of each child's sensors, and ask for what it lacks.
 
+Sums are of no use to a base that lacks the sensors' recent values. A relay answers only for its own
+links, and trusts its children for theirs:
+
+- a child whose readings it did not pass on for a few rounds costs more sums;
+- whole values that were lost on the way must be sent whole again;
+- a child of whose sensors the base knows too little is **stale**. Its sums travel apart, as
+  **doubtful**, and it is asked for a **refresh** in every round until its whole values come.
+
+A relay that is asked for a refresh makes all its own children stale.
+"""
+
+from fieldsum.node import merging
+from fieldsum.node.merging import Part
 from fieldsum.protocol.bitstream import bit_length
+from fieldsum.protocol.payload import feedback
+from fieldsum.protocol.payload.groups import COST_UNIT, Group
 
 MEMORY_ROUNDS = 8
 """After a longer absence, a sensor counts as unknown."""
+_UNKNOWN_COST = 14 * COST_UNIT
+"""Of finding, in sums, a sensor that the base does not know."""
+_LEARNING_COST = 6
+"""Eighths of a bit more for a sensor that the base has only just met."""
+_LUCKY_GAIN = 200
+"""In 256ths. The base seldom solves sums that are fewer than the cost needs at this gain."""
+_MAY_SUM = 10
+"""A child with fewer sensors sends whole values unasked."""
 
-_LEARNING_ROUNDS = 4
-_FEWEST_SENSORS = 6
-"""A lighter relay would never send sums, so it keeps no table."""
+
+class _Source:
+    """A child, or the relay's own probes."""
+
+    def __init__(self) -> None:
+        self.missed = 0  # Rounds since then.
+        self.is_stale = False
+        self.may_sum = False  # Judging by its message of the latest round.
 
 
 class Deliveries:
-    """A message counts as delivered from the next round, unless it is reported lost.
+    def __init__(self, sensor: int) -> None:
+        self._id = sensor
+        self._sources = {sensor: _Source()}
+        self._whole: set[int] = set()  # Sensors that had to be sent whole in the last round,
+        self._lost: set[int] = set()  # those of them that did not arrive,
+        self._unconfirmed: set[int] = set()  # and those of which the parent has said nothing.
 
-    Sensors that arrive in sums, with no history here, are on probation: they count as known once
-    they have been sent twice without the base asking for a refresh.
-    """
+    def note_children(self, children: list[int]) -> None:
+        known = self._sources
+        self._sources = {each: known.get(each) or _Source() for each in children}
+        self._sources[self._id] = known[self._id]
 
-    def __init__(self) -> None:
-        self._round_of: dict[int, int] = {}
-        self._newcomers: dict[int, int] = {}  # The round in which each became known, if lately.
-        self._on_probation: set[int] = set()
-        self._sent: list[int] = []
-        self._sent_doubtful: set[int] = set()
-        self._sent_round = 0
+    def refresh(self) -> None:
+        for source in self._sources.values():
+            source.is_stale = True
 
-    def note_sent(self, round: int, ids: list[int], doubtful: set[int]) -> None:
-        self._sent, self._sent_doubtful, self._sent_round = ids, doubtful, round
+    def note_missed(self, rounds: int) -> None:
+        """Record rounds that were lost without the parent's knowing of it."""
+        for source in self._sources.values():
+            source.missed += rounds
 
-    def is_empty(self) -> bool:
-        return not self._round_of
+    def request(self) -> int:
+        """Return the feedback that asks the stale children for a refresh, or NOTHING."""
+        code = feedback.NOTHING
+        for child, source in self._sources.items():
+            if source.is_stale and source.may_sum:
+                code |= feedback.refresh_of(child)
+        return code
 
-    def note_lost(self) -> None:
-        self._sent, self._sent_doubtful = [], set()
+    def has_summing_child(self) -> bool:
+        return any(source.may_sum for source in self._sources.values())
 
-    def forget_all(self) -> None:
-        self._round_of, self._on_probation = {}, set()
-        self.note_lost()
+    def assess(self, child: int, ids: list[int], groups: list[Group]) -> list[Part]:
+        """Make parts of a child's groups, with what the base has missed added to their cost."""
+        source = self._sources[child] = self._sources.get(child) or _Source()
+        is_stale = source.is_stale or source.missed > MEMORY_ROUNDS
+        source.is_stale, parts = False, []
+        for group in groups:
+            part, owed = Part(child, group), group.unconfirmed if source.missed else 0
+            new = {each for each in group.ids if is_stale or each in self._lost} - group.whole
+            if not group.length:
+                group.whole |= set(group.ids) if owed else new
+                met = [each for each in group.ids if each in self._whole]
+                part.learning_cost = _LEARNING_COST * len(met)
+            elif (new or owed) and not group.is_doubtful:
+                cost = group.cost + _UNKNOWN_COST * (len(new) + owed)
+                if is_stale or merging.sums_needed(cost, _LUCKY_GAIN) > group.length:
+                    group.is_doubtful = source.is_stale = True
+                else:
+                    group.cost = cost
+            group.cost += bit_length(source.missed) * (group.cost // 3 + len(group.ids))
+            parts.append(part)
+        source.may_sum = len(ids) >= _MAY_SUM or any(group.length for group in groups)
+        return parts
 
-    def forget_doubtful(self) -> None:
-        self._sent = [sensor for sensor in self._sent if sensor not in self._sent_doubtful]
-        self._on_probation, self._sent_doubtful = set(), set()
+    def count_unconfirmed(self, group: Group) -> int:
+        """Count the sensors that were to go whole in unanswered messages, and now need not."""
+        if not self._unconfirmed:
+            return 0
+        return len([s for s in group.ids if s in self._unconfirmed and s not in group.whole])
 
-    def settle(self, round: int, is_root: bool) -> None:
-        """Count the message of an earlier round as delivered, and drop what is too old."""
-        sent, table = self._sent, self._round_of
-        if self._sent_round >= round or not (table or is_root or len(sent) >= _FEWEST_SENSORS):
-            return
-        waiting = self._sent_doubtful - self._on_probation
-        for sensor in sent:
-            if sensor not in table and sensor not in self._sent_doubtful:
-                self._newcomers[sensor] = self._sent_round
-            if sensor not in waiting:
-                table[sensor] = self._sent_round
-        if len(table) > len(sent):
-            self._round_of = _since(table, round - 1 - MEMORY_ROUNDS)
-        if self._newcomers:
-            self._newcomers = _since(self._newcomers, round - _LEARNING_ROUNDS)
-        self._on_probation, self._sent_round = waiting, round
-        self.note_lost()
+    def settle(self, parts: list[Part], sent: list[Part], is_lost: bool, is_known: bool) -> None:
+        """Close a round in which it held `parts`, and sent some in a message that may be lost."""
+        self._whole, self._lost = set(), set()
+        for part in parts:
+            self._whole |= part.group.whole
+            if is_lost or part not in sent:
+                self._lost |= part.group.whole
+                if 4 * len(part.group.whole) > len(part.group.ids) >= _MAY_SUM:
+                    self._source_of(part).is_stale = True
+        self._unconfirmed = set() if is_known else self._unconfirmed | self._whole
+        for child, source in self._sources.items():
+            is_passed = any(part.child == child for part in sent)
+            source.missed = 0 if is_passed else source.missed + 1
+            source.may_sum = source.may_sum and source.missed <= 2
 
-    def absences(self, round: int, ids: list[int]) -> tuple[list[int], int, int]:
-        """Return the unknown sensors among these, a weight for the rounds that the others missed,
-        and the eighths of a bit that newcomers add while the base learns how they move.
-        """
-        unknown, missed, learning = [], 0, 0
-        for sensor in ids:
-            gap = round - 1 - self._round_of.get(sensor, -MEMORY_ROUNDS - 2)
-            if gap > MEMORY_ROUNDS:
-                unknown.append(sensor)
-            elif gap > 0:
-                missed += bit_length(gap)
-            if sensor in self._newcomers:
-                learning += 6 // max(1, round - self._newcomers[sensor])
-        return unknown, missed, learning
-
-
-def _since(rounds: dict[int, int], oldest: int) -> dict[int, int]:
-    return {sensor: round for sensor, round in rounds.items() if round >= oldest}
+    def _source_of(self, part: Part) -> _Source:
+        return self._sources.get(part.child) or _Source()

@@ -6,21 +6,20 @@ a tag and a list of members, but never a solution.
 """
 
 from fieldsum.protocol.payload import sums
-from fieldsum.protocol.payload.grid import NO_READING
 from fieldsum.protocol.payload.groups import COST_UNIT, LENGTH_STEP, Group
 
 UNLIMITED = 1 << 20
+UNIT_GAIN = 256
 
 
 class Part:
-    """One group that a relay holds, and what the relay believes the base knows of it."""
+    """One group that a relay holds."""
 
     def __init__(self, child: int, group: Group) -> None:
         self.child = child
         self.group = group
-        self.unknown: list[int] = []  # Their whole values must stay whole.
-        self.cost = group.cost  # With an allowance for missed rounds.
-        self.is_doubtful = False  # Its sums are too few, unless the base knows more than I do.
+        self.learning_cost = 0
+        """What its whole values would add to the group's cost if they were summed."""
 
 
 def sums_needed(cost: int, gain: int) -> int:
@@ -29,7 +28,7 @@ def sums_needed(cost: int, gain: int) -> int:
     The decoder finds the best solution of a small problem, but needs a quarter more sums for a
     large one. The margin grows as the root of the cost, like the spread of a sum of small errors.
     """
-    bits = cost * gain // (256 * COST_UNIT)
+    bits = cost * gain // (UNIT_GAIN * COST_UNIT)
     root = 1
     while root * root < bits:
         root += 1
@@ -52,14 +51,14 @@ def partition(parts: list[Part], gain: int) -> list[list[Part]]:
 
 
 def _can_join(members: list[Part], part: Part, gain: int) -> bool:
-    if part.is_doubtful != members[0].is_doubtful:
+    if part.group.is_doubtful != members[0].group.is_doubtful:
         return False
     length = min(available_sums(members), available_sums([part]))
-    return length >= sums_needed(total_cost(members) + part.cost, gain)
+    return length >= sums_needed(total_cost(members) + total_cost([part]), gain)
 
 
 def total_cost(parts: list[Part]) -> int:
-    return sum([part.cost for part in parts])
+    return sum([part.group.cost + part.learning_cost for part in parts])
 
 
 def available_sums(parts: list[Part]) -> int:
@@ -67,47 +66,25 @@ def available_sums(parts: list[Part]) -> int:
     return min([part.group.length or UNLIMITED for part in parts])
 
 
-def merge_whole(parts: list[Part]) -> Group:
-    """Merge parts that all hold whole values."""
-    merged = _merge_headers(parts)
-    for part in parts:
-        merged.outliers += part.group.outliers
-        for channel, values in enumerate(part.group.values):
-            merged.values[channel].update(values)
-    return merged
-
-
-def merge_into_sums(parts: list[Part], length: int, seed: int) -> Group:
-    """Add up the parts' sums and the terms of their whole values, in about `length` sums."""
-    merged = _merge_headers(parts)
+def merge(parts: list[Part], length: int, seed: int) -> Group:
+    """Add the parts up in about `length` sums. With a length of 0, all must hold whole values."""
+    ids = sorted([sensor for part in parts for sensor in part.group.ids])
+    merged = Group(ids, len(parts[0].group.values))
+    merged.is_doubtful = parts[0].group.is_doubtful
     merged.length = min(-(-length // LENGTH_STEP) * LENGTH_STEP, available_sums(parts))
     terms = [0] * merged.length
     for part in parts:
         group = part.group
+        merged.tag ^= group.tag
+        merged.cost += total_cost([part]) if length else group.cost
         merged.sums ^= sums.first(group.sums, merged.length)
-        for sensor, channel in group.outliers:
-            merged.values[channel][sensor] = group.values[channel].get(sensor, NO_READING)
-        unknown = set(part.unknown)
+        merged.coarse |= group.coarse
+        merged.whole |= group.whole
         for channel, values in enumerate(group.values):
-            kept_whole = merged.values[channel]
             for sensor, symbol in values.items():
-                if group.length or sensor in unknown:
-                    kept_whole[sensor] = symbol
-                elif sensor not in kept_whole:
+                if sensor in group.whole or not length:
+                    merged.values[channel][sensor] = symbol
+                else:
                     sums.add_term(terms, sums.probe_seed(seed, sensor, channel), symbol)
     merged.sums ^= sums.pack(terms)
-    return merged
-
-
-def _merge_headers(parts: list[Part]) -> Group:
-    ids: list[int] = []
-    for part in parts:
-        ids += part.group.ids
-    ids.sort()
-    merged = Group(ids, len(parts[0].group.values))
-    for part in parts:
-        merged.tag ^= part.group.tag
-        merged.cost += part.group.cost
-        merged.coarsening.update(part.group.coarsening)
-    merged.is_doubtful = parts[0].is_doubtful
     return merged

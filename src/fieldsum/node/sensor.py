@@ -242,6 +242,7 @@ class Sensor:
         self._uplink.seats = 1 + len(routing.helpers)
         if parent is not None and routing.has_route():
             self.children.close_round()
+            self._updates.tell_aggregator()
             members = self.children.members()
             self._uplink.has_readings = mac.round % mac.settings.rounds_per_reading == 0
             if self._uplink.has_readings:
@@ -338,11 +339,11 @@ class Sensor:
         routing.follow_parent()
         if not (was_sent and routing.has_route()):
             return
+        if self._uplink.has_readings:
+            self._aggregator.note_outcome(outcome <= frames.REPAIRED)
         if outcome <= frames.REPAIRED:
             self._uplink.membership.acknowledge()
             self._aggregator.set_feedback(feedback)
-        elif self._uplink.has_readings:
-            self._aggregator.note_undelivered()
         if outcome >= frames.MEMBERS_UNKNOWN:
             self._uplink.membership.reset()
         routing.note_outcome(outcome)
@@ -360,8 +361,6 @@ class Sensor:
             is_new = verdict > frames.REFUSED and neighbour is not self.routing.parent
             if is_new or verdict == frames.ADOPTED:
                 self._uplink.membership.reset()
-            if is_new:
-                self._aggregator.note_new_parent()
             self._joining.hear_answer(neighbour, verdict)
             self._updates.plan()
             return

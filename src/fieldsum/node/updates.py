@@ -29,6 +29,7 @@ _MOST_INVITERS: Final = 18
 """A detached sensor listens for invitations from so many neighbours."""
 _WIDE_GUARD_US: Final = 25_000
 _SAMPLE: Final = 10
+_URGENT_COPIES: Final = 2
 
 
 class Updates:
@@ -73,11 +74,18 @@ class Updates:
         if self._routing.load() >= HEAVY_LOAD and mac.budget.is_idle(next_us):
             self._routing.note_news()
 
+    def tell_aggregator(self) -> None:
+        parent, route = self._routing.parent, self._routing.route
+        if parent is not None and route.exists():
+            children = [child.node for child in self._children.all]
+            self._aggregator.note_place(parent.node, route.base, route.peak, children)
+
     def plan(self) -> None:
         """Set the timer for an update, if there is news and its step is still to come."""
         mac, routing = self._mac, self._routing
-        if routing.load() > 2 * HEAVY_LOAD and self._aggregator.feedback_is_urgent():
-            routing.note_news()
+        self.tell_aggregator()
+        if routing.has_route() and self._aggregator.feedback_is_urgent():
+            routing.note_news(_URGENT_COPIES)
         mac.cancel_timer(radio.SEND_UPDATE)
         if routing.news or self._invited_hops():
             hops = routing.route.hops if self._invited_hops() else self._told_hops

@@ -19,10 +19,6 @@ _HEAVY_WINDOWS: Final = (3, 4)
 """For how many NACKs it listens: from its parent, and from its helpers."""
 _MOST_FRAGMENTS: Final = 4
 """Every fragment must arrive, at every hop, so a longer message is more often lost."""
-_KEPT_FOR_REPAIR: Final = 1
-"""Extra messages that are never spent on making a message longer."""
-_HEADER_BYTES: Final = 10
-"""About what a heavy relay's header and members take."""
 
 
 class Uplink:
@@ -36,7 +32,7 @@ class Uplink:
         self._mac = mac
         self._aggregator = aggregator
         self._chunk_bytes = mac.settings.max_frame_bytes - frames.FRAGMENT_OVERHEAD_BYTES
-        aggregator.sustainable_bits = 8 * (self._chunk_bytes - _HEADER_BYTES)
+        aggregator.fragment_bits = 8 * self._chunk_bytes
         self._header = Header(0)
         self._members: list[int] = []
         self._report: HealthReport | None = None
@@ -113,7 +109,7 @@ class Uplink:
         """Fill as many fragments as the budget allows: members first, and then readings."""
         mac, writer, size = self._mac, BitWriter(), self._chunk_bytes
         self._header.write(writer, mac.round)
-        spare = max(0, mac.budget.left(mac.now_us) - _KEPT_FOR_REPAIR) * 3 // 4
+        spare = max(0, mac.budget.left(mac.now_us))
         room = 8 * min(mac.schedule.fragments, _MOST_FRAGMENTS, 1 + spare) * size - 1
         if self._members:
             most = room - writer.length - 2
@@ -135,7 +131,8 @@ class Uplink:
 
     def _fit_readings(self, members: list[int], room: int) -> tuple[BitWriter, BitWriter]:
         """Return the absent members and the payload. Each reading left out lengthens the first."""
-        max_bits = room - 2
+        held = [member for member in members if member in self._aggregator.held]
+        max_bits = room - self.membership.write_absent(held).length
         is_rich = self._flags & frames.WANT_SUMS != 0
         while self.has_readings and max_bits > 0:
             ids, payload = self._aggregator.encode(max_bits, self._is_root, is_rich, set(members))

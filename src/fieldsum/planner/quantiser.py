@@ -10,12 +10,13 @@ from collections.abc import Iterable
 import numpy as np
 from numpy.typing import NDArray
 
+from fieldsum.protocol.payload.grid import FEWEST_CELLS
 from fieldsum.query.members import members, threshold_steps
 from fieldsum.query.model import COUNTING, Query
 from fieldsum.site import Channel, Site
 from fieldsum.site.model import EXACT_COLUMN
 
-WIDEST_SHARE = 0.04
+WIDEST_SHARE = 1 / FEWEST_CELLS
 """Of a channel's range. A wider interval does not count as a reading."""
 MOST_CUTS = 4
 """At thresholds, for one channel."""

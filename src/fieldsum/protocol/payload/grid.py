@@ -9,8 +9,10 @@ import hashlib
 NO_READING = 0
 """The symbol of a probe that is absent or has failed."""
 
-MAX_COARSENING = 3
-"""Under overload a cell may be doubled this many times."""
+FEWEST_CELLS = 25
+"""In a channel's range. A wider interval does not count as a reading."""
+_COARSE_CELLS = 3
+"""A heavy branch's cell is as wide as so many ordinary ones."""
 
 
 class Grid:
@@ -23,6 +25,7 @@ class Grid:
     def __init__(self, steps: int, cell_steps: int, cuts: tuple[int, ...] = ()) -> None:
         self.steps = steps
         self.cell_steps = cell_steps
+        self.coarse_steps = max(cell_steps, min(_COARSE_CELLS * cell_steps, steps // FEWEST_CELLS))
         self.cuts = cuts
         self.top_symbol = (steps + cell_steps - 1) // cell_steps + len(cuts) + 1
 
@@ -30,9 +33,9 @@ class Grid:
         """Return, as text, all that gives this channel's symbols their meaning."""
         return str(seed) + "," + str(self.steps) + "".join(["," + str(cut) for cut in self.cuts])
 
-    def width(self, coarsening: int, is_exact: bool) -> int:
+    def width(self, is_coarse: bool, is_exact: bool) -> int:
         """Return the width in steps of one sensor's cells."""
-        return 1 if is_exact else self.cell_steps << coarsening
+        return 1 if is_exact else self.coarse_steps if is_coarse else self.cell_steps
 
     def symbol(self, reading: int, width: int, dither: int) -> int:
         symbol = (reading + dither % width) // width + 1

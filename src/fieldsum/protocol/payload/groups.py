@@ -14,7 +14,7 @@ from fieldsum.protocol.bitstream import (
     write_subset,
     zigzag,
 )
-from fieldsum.protocol.payload.grid import MAX_COARSENING, NO_READING, Grid
+from fieldsum.protocol.payload.grid import NO_READING, Grid
 from fieldsum.protocol.payload.sums import TAG_BITS
 
 LENGTH_STEP = 4
@@ -30,15 +30,17 @@ class Group:
     def __init__(self, ids: list[int], channels: int) -> None:
         self.ids = ids
         self.tag = 0
-        # For each channel, the symbols that travel whole, by sensor. They are not in the sums.
+        # For each channel, the symbols that travel whole, by sensor. A sensor travels whole in all
+        # its channels or in none, and one that does has NO_READING where it has no value.
         self.values: list[dict[int, int]] = [{} for _ in range(channels)]
-        self.length = 0  # How many sums there are. With none, a missing value is NO_READING.
+        self.length = 0  # How many sums there are.
         self.sums = 0
-        self.coarsening: dict[int, int] = {}  # By sensor, where it is not 0.
-        self.is_doubtful = False  # The relay cannot vouch that the base knows these sensors.
+        self.whole: set[int] = set()  # Sensors that must never be put in sums.
+        self.coarse: set[int] = set()  # Sensors whose cells are wider.
+        self.is_doubtful = False  # The base may not know these sensors, and a refresh is coming.
         # The rest is for relays, and a root leaves it out.
+        self.unconfirmed = 0  # Sensors that the base lacks if the last message was lost.
         self.cost = 0  # The sensors' estimate of the information in their changes.
-        self.outliers: list[tuple[int, int]] = []  # (sensor, channel): never to be put in sums.
 
 
 def write_groups(
@@ -86,19 +88,16 @@ def _write_group(writer: BitWriter, group: Group, grids: tuple[Grid, ...], is_ro
     if group.length:
         writer.golomb(group.length // LENGTH_STEP - 1, 5)
         writer.fixed(group.sums, group.length)
-    if not is_root:
-        writer.golomb(group.cost, bit_length(len(group.ids)) + 2)
-    is_plain = not (group.coarsening or group.is_doubtful)
-    writer.fixed(1 if is_plain else 0, 1)
-    if not is_plain:
         writer.fixed(1 if group.is_doubtful else 0, 1)
-        _write_coarsening(writer, group)
-    for channel in range(len(grids)):
-        _write_values(writer, group.values[channel], group.ids, grids[channel])
-    if not is_root and not group.length:
-        writer.fixed(1 if group.outliers else 0, 1)
-        for channel in range(len(grids) if group.outliers else 0):
-            _write_members(writer, {s for s, c in group.outliers if c == channel}, group.ids)
+    if not is_root:
+        writer.golomb(group.unconfirmed)
+        writer.golomb(group.cost, bit_length(len(group.ids)) + 2)
+    _write_members(writer, group.coarse, group.ids)
+    if group.length or not is_root:
+        _write_members(writer, group.whole, group.ids)
+    for ids in _whole_by_width(group):
+        for channel in range(len(grids)):
+            _write_values(writer, group.values[channel], ids, grids[channel])
 
 
 def _read_group(reader: BitReader, ids: list[int], grids: tuple[Grid, ...], is_root: bool) -> Group:
@@ -107,36 +106,25 @@ def _read_group(reader: BitReader, ids: list[int], grids: tuple[Grid, ...], is_r
     if reader.fixed(1):
         group.length = (reader.golomb(5) + 1) * LENGTH_STEP
         group.sums = reader.fixed(group.length)
+        group.is_doubtful = reader.fixed(1) == 1
     if not is_root:
+        group.unconfirmed = min(reader.golomb(), len(ids))
         group.cost = reader.golomb(bit_length(len(ids)) + 2)
         if group.cost > 64 * COST_UNIT * len(ids) * len(grids):
             raise MalformedFrameError("a group's cost is more than any readings could have")
-    if not reader.fixed(1):
-        group.is_doubtful = reader.fixed(1) == 1
-        _read_coarsening(reader, group)
-    for channel in range(len(grids)):
-        _read_values(reader, group.values[channel], ids, grids[channel])
-    if not is_root and not group.length and reader.fixed(1):
+    group.coarse = set(_read_members(reader, ids))
+    if group.length or not is_root:
+        group.whole = set(_read_members(reader, ids))
+    for sensors in _whole_by_width(group):
         for channel in range(len(grids)):
-            group.outliers += [(sensor, channel) for sensor in _read_members(reader, ids)]
+            _read_values(reader, group.values[channel], sensors, grids[channel])
     return group
 
 
-def _write_coarsening(writer: BitWriter, group: Group) -> None:
-    """Write who is coarsened at least once, then which of those at least twice, and so on."""
-    ids = group.ids
-    for times in range(MAX_COARSENING):
-        coarser = [sensor for sensor in ids if group.coarsening.get(sensor, 0) > times]
-        _write_members(writer, set(coarser), ids)
-        ids = coarser
-
-
-def _read_coarsening(reader: BitReader, group: Group) -> None:
-    ids = group.ids
-    for times in range(MAX_COARSENING):
-        ids = _read_members(reader, ids)
-        for sensor in ids:
-            group.coarsening[sensor] = times + 1
+def _whole_by_width(group: Group) -> list[list[int]]:
+    """Return the fine sensors that travel whole, and the coarse: their symbols differ in scale."""
+    ids = [each for each in group.ids if each in group.whole] if group.length else group.ids
+    return [[each for each in ids if (each in group.coarse) == kind] for kind in (False, True)]
 
 
 def _write_values(writer: BitWriter, values: dict[int, int], ids: list[int], grid: Grid) -> None:

@@ -4,11 +4,6 @@ import math
 
 from fieldsum.protocol.payload import feedback
 
-_LARGE_GROUP = 250
-"""Sensors. A refresh of more takes several rounds, so more sums are tried first."""
-_LARGE_GROUP_TRIES = 3
-_BOOST = 10
-"""Gain codes that are added for each of those tries: half as many sums again."""
 _FAILURE_RATE = 0.01
 """Of first tries. A second try costs about as much as four ordinary payloads. See
 journal/sizing-the-sums.md."""
@@ -29,21 +24,13 @@ class RootControl:
         self._margin = 1.9
         """The mean spare sums to aim for, in standard deviations."""
         self._samples = 0
-        self._failed_rounds = 0
-        self._refresh = feedback.NOTHING
+        self.wants_refresh = False
 
     def feedback(self) -> int:
-        scale = min(round(self._code) + _BOOST * self._failed_rounds, feedback.TOP_SCALE)
-        return self._refresh or scale
+        return feedback.REFRESH_ALL if self.wants_refresh else round(self._code)
 
     def note_first_try(self, length: int, information_bits: float | None) -> None:
         """Move the gain by how many sums were to spare. None: there were too few."""
-        if self._failed_rounds:
-            return
-        if information_bits is not None and length > 2 * fewest_sums(information_bits) + 64:
-            # A cautious root sends this many whatever the gain is.
-            self._code -= 0.1 * (self._code > feedback.UNIT_GAIN)
-            return
         deviation = math.sqrt(self._variance * length) + 0.03 * length
         surplus = -(2 + self._margin) * deviation
         if information_bits is not None:
@@ -57,11 +44,3 @@ class RootControl:
         rate = 1 / min(self._samples + 3, _MEMORY_ROUNDS)
         self._code -= rate * surplus / length / math.log(feedback.GAIN_PER_MILLE / 1000)
         self._code = min(max(self._code, 1), feedback.TOP_SCALE)
-
-    def note_outcome(self, trusted: int, doubtful: int, is_hopeless: bool) -> None:
-        """Take the numbers of sensors left unsolved in a round, in groups of either kind."""
-        self._failed_rounds = self._failed_rounds + 1 if trusted else 0
-        self._refresh = feedback.REFRESH_DOUBTFUL if doubtful else feedback.NOTHING
-        is_due = trusted <= _LARGE_GROUP or self._failed_rounds >= _LARGE_GROUP_TRIES
-        if trusted and (is_due or is_hopeless):
-            self._refresh, self._failed_rounds = feedback.REFRESH_ALL, 0

@@ -8,7 +8,7 @@ import numpy as np
 
 from fieldsum.protocol.bitstream import BitReader
 from fieldsum.protocol.payload import feedback
-from fieldsum.protocol.payload.grid import Grid
+from fieldsum.protocol.payload.grid import NO_READING, Grid
 from fieldsum.protocol.payload.groups import Group, read_groups
 from fieldsum.station.decoding.control import RootControl
 from fieldsum.station.decoding.probes import Probes
@@ -83,13 +83,7 @@ class Decoder:
                 control.note_first_try(group.length, None if unsolved else attempt.information_bits)
         self._unsolved[round, root] = unsolved
         wants_more = is_first_try and not is_last_chance and any(map(_was_worth_solving, unsolved))
-        if not wants_more:
-            trusted = [attempt for attempt in unsolved if not attempt.group.is_doubtful]
-            control.note_outcome(
-                sum(len(attempt.group.ids) for attempt in trusted),
-                sum(len(attempt.group.ids) for attempt in unsolved if attempt.group.is_doubtful),
-                any(attempt.is_hopeless or _is_stormy(attempt.group) for attempt in trusted),
-            )
+        control.wants_refresh = any(not attempt.group.is_doubtful for attempt in unsolved)
         return Result(readings, wants_more)
 
     def recall(self, readings: Iterable[Recovered]) -> None:
@@ -127,9 +121,9 @@ class Decoder:
     def _begin(self, round: int, group: Group) -> Attempt:
         fitted = [self._channels_of(sensor) or 0 for sensor in group.ids]
         exact = np.array([self._exact_of(sensor) for sensor in group.ids])
-        coarsening = np.array([group.coarsening.get(sensor, 0) for sensor in group.ids])
+        coarse = np.array([sensor in group.coarse for sensor in group.ids])
         cells = [
-            probes.cells(group.ids, coarsening, exact >> channel & 1)
+            probes.cells(group.ids, coarse, exact >> channel & 1)
             for channel, probes in enumerate(self._probes)
         ]
         return Attempt(round, group, cells, np.array(fitted))
@@ -140,11 +134,13 @@ class Decoder:
 
     def _learn_unproved(self, attempt: Attempt) -> None:
         """Let the whole values beside unsolved sums improve the forecasts, and nothing else."""
-        group = attempt.group
-        for channel, values in enumerate(group.values if group.length else ()):
-            if 0 < len(values) < len(group.ids):
-                cells = attempt.cells[channel][np.searchsorted(group.ids, list(values))]
-                self._probes[channel].learn(attempt.round, cells, np.array(list(values.values())))
+        group, whole = attempt.group, sorted(attempt.group.whole)
+        if 0 < len(whole) < len(group.ids):
+            for probes, cells, values in zip(
+                self._probes, attempt.cells, group.values, strict=True
+            ):
+                symbols = np.array([values.get(sensor, NO_READING) for sensor in whole])
+                probes.learn(attempt.round, cells[np.searchsorted(group.ids, whole)], symbols)
 
     def _accept(self, attempt: Attempt, symbols: Ints) -> list[Recovered]:
         readings = []
@@ -155,12 +151,6 @@ class Decoder:
                 ids = cells.sensors[fitted]
                 readings.append(Recovered(attempt.round, channel, ids, low[fitted], high[fitted]))
         return readings
-
-
-def _is_stormy(group: Group) -> bool:
-    """Tell whether readings move so fast that a lost round leaves the forecasts useless."""
-    whole = sum(len(values) for values in group.values)
-    return group.length + 12 * whole > 2.5 * len(group.ids)
 
 
 def _was_worth_solving(attempt: Attempt) -> bool:

@@ -14,6 +14,8 @@ _STEADY = 1e-6
 """The chance that a steady probe fails unannounced. Its sensor would send that symbol whole."""
 _IN_A_GAP = 0.004
 """The same chance, when the announcement may have been lost."""
+_LIKE_THE_REST = 0.1
+"""A share of its group's failure rate. The base may have missed the rounds that made it flaky."""
 _COLUMNS = [
     *((name, np.int64) for name in ("dither", "seed", "unit", "heard_round", "read_round")),
     ("failure_rate", np.float64),
@@ -54,12 +56,12 @@ class Probes:
         self._table = np.zeros(0, _COLUMNS)
         self._states = np.zeros((0, forecast.MODEL_COUNT, 6))
 
-    def cells(self, sensors: list[int], coarsening: Ints, is_exact: Ints) -> Cells:
+    def cells(self, sensors: list[int], is_coarse: Ints, is_exact: Ints) -> Cells:
         rows = np.array([self._row_of.get(sensor, -1) for sensor in sensors])
         for index in np.flatnonzero(rows < 0):
             rows[index] = self._add(sensors[index])
         units = np.where(is_exact, 1, self._grid.cell_steps)
-        widths = np.where(is_exact, 1, units << coarsening)
+        widths = np.where(is_exact, 1, np.where(is_coarse, self._grid.coarse_steps, units))
         regridded = rows[self._table["unit"][rows] != units]
         self._table["read_round"][regridded] = self._table["heard_round"][regridded] = _NEVER
         self._table["unit"][rows] = units
@@ -83,7 +85,10 @@ class Probes:
             self._cuts, self._grid.steps,
         )  # fmt: skip
         fails = np.where(round - heard == 1, _STEADY, _IN_A_GAP)
-        fails = np.maximum(fails, self._table["failure_rate"][cells.rows].clip(0, 0.5))
+        rates = self._table["failure_rate"][cells.rows]
+        fails = np.maximum(
+            fails, (rates + _LIKE_THE_REST * rates.sum() / max(1, len(rates))).clip(0, 0.5)
+        )
         recovers = (0.5 * np.abs(round - heard) / np.abs(round - read - 1).clip(1)).clip(0, 0.7)
         fails = np.where(heard > read, 1 - np.maximum(recovers, _STEADY), fails)
         starts = np.cumsum(sizes) - sizes

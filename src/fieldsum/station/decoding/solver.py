@@ -52,8 +52,8 @@ class Solver:
     def solve(self, attempt: Attempt, stages: int, candidates: int) -> Ints | None:
         """Return the proved symbols as [channel, sensor], or None."""
         group = attempt.group
-        absent = -1 if group.length else NO_READING
-        symbols = np.array([[values.get(s, absent) for s in group.ids] for values in group.values])
+        absent = {s: -1 if group.length and s not in group.whole else NO_READING for s in group.ids}
+        symbols = np.array([[each.get(s, absent[s]) for s in group.ids] for each in group.values])
         for channel, probes in enumerate(self._probes):
             may_read = (attempt.fitted >> channel & 1 == 1) | probes.has_read(
                 attempt.cells[channel]
