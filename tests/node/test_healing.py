@@ -207,3 +207,13 @@ def test_all_are_heard_in_the_first_round_after_a_base_was_off_for_three():
     assert plot.run(1).all()
     assert plot.parents() == parents
     plot.check()
+
+
+def test_a_root_leaves_a_base_that_it_hears_and_that_does_not_hear_it():
+    plot = Plot(ladder(3))
+    plot.run(3 * HOUR)
+    root = next(sensor for sensor, parent in plot.parents().items() if parent == 6)
+    plot.is_lost = lambda sent, receiver: (sent.sender, receiver) == (root, 6)
+    plot.run(3 * HOUR)
+    assert plot.run(HOUR).all()
+    plot.check()

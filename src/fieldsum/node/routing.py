@@ -180,8 +180,8 @@ class Routing:
 
     def awaits_base(self) -> bool:
         """Return whether its parent is a base that may be restarting: it has just fallen silent."""
-        is_root = self.parent is not None and self.parent.is_base()
-        return is_root and self._mac.round <= self.route.round + _BASE_ROUNDS
+        is_recent = self._mac.round <= self.route.round + _BASE_ROUNDS
+        return self.route.hops == 1 and is_recent and self._unheard < _MOST_UNHEARD
 
     def rounds_wished(self) -> int:
         """Return for how long it has waited for room to move, or -1 if it is not waiting."""
@@ -333,10 +333,9 @@ class Routing:
 
     def give_up(self, has_others: bool) -> None:
         """Give up the route to a silent parent, unless another may yet have this sensor."""
-        is_root = self.parent is not None and self.parent.is_base()
-        if self.awaits_base() or (has_others and not is_root and self.misses < _GIVE_UP):
+        if self.awaits_base() or (has_others and self.misses < _GIVE_UP):
             return
-        if is_root:  # Another root may have heard the base for a round longer.
+        if self.route.hops == 1:  # Another root may have heard the base for a round longer.
             self.route.root, self.route.round = ANY_ROOT, self.route.round + 1
         self.handle(ROUTE_LOST)
         if self._unheard > 1:  # Or it would take the route again at the parent's next frame.

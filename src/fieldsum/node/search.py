@@ -2,8 +2,8 @@
 
 A sensor listens on the rendezvous frequency: all the time at first, and then so little that a week
 costs under 1% of its battery. It also **solicits** the time, as often as other sensors send their
-scheduled frames. A base always hears that, and so does a sensor that has just ended a long search,
-since its neighbours are probably still searching.
+scheduled frames. A base always hears that, and so does a sensor that has just ended a search,
+since its neighbours may still be searching.
 """
 
 from typing import Final
@@ -33,9 +33,6 @@ class Search:
         self._phases_left = 0
         self._has_rough_time = False
 
-    def has_waited_long(self) -> bool:
-        return self.rounds * self._mac.schedule.round_us > _EAGER_US
-
     def begin(self, has_rough_time: bool) -> None:
         """Start to search: patiently with a clock that has only drifted, or else as it last did."""
         mac, self._has_rough_time = self._mac, has_rough_time
@@ -52,7 +49,7 @@ class Search:
         if self._has_rough_time:
             round_ = (mac.clock.network_us(mac.now_us) + round_us // 2) // round_us
             scan_briefly(mac, round_, round_us * _PATIENT_PERMILLE // 1000)
-        elif self.has_waited_long():
+        elif self.rounds * round_us > _EAGER_US:
             period_us = round_us // _BURSTS
             half_us = period_us * _PATIENT_PERMILLE // 2000
             first_us = mac.now_us + half_us + choice(mac.node, self.rounds, _PHASE, period_us)
@@ -88,14 +85,14 @@ class Search:
         return -1 if body is None else 1000 * frames.decode_time(body)
 
     def listen_for_solicitations(self, neighbours: Neighbours) -> None:
-        """Listen through a data phase after a search, if others are probably still searching.
+        """Listen through a data phase after a search, since others may still be searching.
 
         Where neighbours are few, one may have nobody else to hear, and so it listens for longer.
         If only its clock had drifted, it still knows them, and listens only if most are silent.
         """
         mac = self._mac
         if self.rounds and not mac.budget.is_recovering(mac.now_us):
-            self._phases_left = _PHASES if neighbours.are_few() else int(self.has_waited_long())
+            self._phases_left = _PHASES if neighbours.are_few() else 1
             if self._has_rough_time:
                 heard = neighbours.count(True) + neighbours.count(False)
                 self._phases_left = int(2 * heard < len(neighbours.all))

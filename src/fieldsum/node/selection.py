@@ -179,8 +179,10 @@ class Selection:
             return status.has_room and each is not parent and each.misses < 2
         if parent is None or not routing.has_route():
             return routing.is_feasible(theirs) and self._is_good_enough(status, prr)
-        if parent.is_base():  # Unless another has heard it since, the base itself is silent.
+        if routing.awaits_base():  # Unless another has heard it since, the base itself is silent.
             return each is not parent and theirs.base == mine.base and theirs.round > mine.round + 1
+        if parent.is_base():  # Another root will refuse if it too has lost the base.
+            return each is not parent and (theirs.hops <= 1 or theirs.base != mine.base)
         may_be_below = (
             theirs.shares_root(mine) and theirs.hops > mine.hops + 1 and theirs.round <= mine.round
         )
