@@ -31,7 +31,7 @@ _CHECK_CYCLES: Final = 3
 """Of a child, helper or ward that gives no trouble, it hears one beacon in so many."""
 _GOSSIP_ODDS: Final = (2, 8)
 """It tries one name in so many: with room in its table, and with none."""
-_WEIGHT_PER_BUSY: Final = 24
+_WEIGHT_PER_BUSY: Final = 18
 _PARDON_ROUNDS: Final = 24
 """In this time, one unconfirmed request to be a helper is forgotten."""
 

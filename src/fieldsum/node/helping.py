@@ -20,15 +20,16 @@ from fieldsum.protocol.schedule import NACKS, POSITIONS, hint
 _MOST_WARDS: Final = 7
 _LEAST_PRR: Final = 110
 """It refuses a ward whose parent it hears worse than this, in 256ths."""
-_WARD_WEIGHT: Final = 16
+_WARD_WEIGHT: Final = 12
 _LEASE_ROUNDS: Final = 6
 """A ward that is not heard for so long is given up."""
 _PARENT_GUARD_US: Final = 1_500
 """How far a ward's parent's clock may be from the ward's."""
+_HEAVY_WEIGHT: Final = 64
+"""A helper above this weight leaves the first NACK to the child."""
 _LIGHT_TURNS: Final = 2
 _HEAVY_TURNS: Final = 3
-_HEAVY_WEIGHT: Final = 64
-"""It listens for so many NACKs, by whether its ward has this weight."""
+"""It listens for so many NACKs, by whether its ward is above that weight."""
 
 
 def helper_hint(helper: int, ward: int) -> int:
@@ -43,14 +44,9 @@ class Ward(Inbound):
         self.weight = 0
         self.repair = link.Repair(node, 0, 1, 0, 0, 0)
 
-    def await_nacks(self, mac: Mac, guard_us: int) -> None:
-        self.repair = link.Repair(self.node, self.seat, self.seats, self.due_us, guard_us, NEVER_US)
-        self.listen_after(mac, 0)
-
     def listen_after(self, mac: Mac, heard: int) -> None:
-        self.repair.listen(
-            mac, heard, _HEAVY_TURNS if self.weight > _HEAVY_WEIGHT else _LIGHT_TURNS
-        )
+        turns = _HEAVY_TURNS if self.weight > _HEAVY_WEIGHT else _LIGHT_TURNS
+        self.repair.listen(mac, heard, turns)
 
 
 class Helping:
@@ -90,7 +86,7 @@ class Helping:
 
     def weight(self) -> int:
         """Return what its wards drain, on the scale of `objective.weight`."""
-        return sum([_WARD_WEIGHT + ward.weight // 4 for ward in self.wards.values()])
+        return sum([_WARD_WEIGHT + ward.weight // _WARD_WEIGHT for ward in self.wards.values()])
 
     def open_round(self, own_weight: int) -> None:
         """Listen for each ward's message, unless a child's is due at the same time."""
@@ -103,7 +99,7 @@ class Helping:
                 del self.wards[ward.node]
             elif not mac.would_deafen(at_us, at_us + schedule.spacing_us * ward.count // 2, -1):
                 ward.listen(mac, WARD_DATA)
-                ward.await_nacks(mac, _PARENT_GUARD_US + ward.guard_us(mac))
+                self._await_nacks(ward, ward.guard_us(mac))
 
     def hear(self, window: Window, started_us: int, frame: bytes) -> None:
         """Keep a fragment, and with the first of them correct the times of the NACKs."""
@@ -117,7 +113,12 @@ class Helping:
             if header.next_slot:
                 ward.slot, ward.frequency = header.next_slot, header.next_frequency
         if is_first and window.attempt == 0:
-            ward.await_nacks(mac, _PARENT_GUARD_US + ward.error_us + 2 * mac.clock.error_us)
+            self._await_nacks(ward, ward.error_us + 2 * mac.clock.error_us)
+
+    def _await_nacks(self, ward: Ward, guard_us: int) -> None:
+        guard_us += _PARENT_GUARD_US
+        ward.repair = link.Repair(ward.node, ward.seat, ward.seats, ward.due_us, guard_us, NEVER_US)
+        ward.listen_after(self._mac, 1 if self._own_weight > _HEAVY_WEIGHT else 0)
 
     def answer(self, window: Window, started_us: int, flags: int, held: int) -> None:
         """Repeat the fragments that it is this helper's turn to."""

@@ -21,6 +21,8 @@ STRANGER_GUARD_US: Final = 8_000
 _LEAST_GUARD_US: Final = 1_500
 _WIDEST_GUARD_US: Final = 100_000
 _MISS_GUARD_US: Final = 3_000
+_PLAIN_NACKS: Final = 2
+"""So many NACKs for one fragment are answered by one helper, and later ones by two."""
 FIRST_RELAY: Final = 2
 """From this attempt, a helper that lacks the message passes the NACK on to the child."""
 
@@ -126,12 +128,12 @@ def nack_context(attempt: int) -> int:
 def turns(seat: int, seats: int, attempt: int, missing: list[int]) -> list[tuple[int, int]]:
     """Return the position and the fragment of each answer that a seat gives to a NACK.
 
-    Two helpers answer, in rotation, and then the child. A first NACK may need only one helper.
+    Helpers answer first, in rotation, and then the child.
     """
     helpers, order = seats - 1, [CHILD_SEAT] * POSITIONS
     if helpers:
         order[0], order[1] = 1 + (attempt - 1) % helpers, 1 + (attempt - 1 + helpers // 2) % helpers
-    if attempt == 1 and len(missing) == 1:
+    if attempt <= _PLAIN_NACKS and len(missing) == 1:
         order[1] = -1
     answers: list[tuple[int, int]] = []
     for position in range(POSITIONS if missing else 0):

@@ -33,11 +33,11 @@ LOSS_SCALE: Final = 28
 """A link that falls this far short of sound costs two more hops, and twice as far, twenty."""
 _UNHELPED_HOPS: Final = (12, 5, 2, 1)
 """What a link costs for the fades that it cannot get round, by its number of helpers."""
-_TOO_BUSY: Final = (9, 7, 4, 1)
+_TOO_BUSY: Final = (16, 12, 5, 1)
 """A leaf asks no neighbour this busy to be its first, second, third or fourth helper. A relay goes
 one higher for each fourfold load."""
-_BUSY_PENALTY: Final = 3
-_LOYALTY: Final = 40
+_BUSY_PENALTY: Final = 24
+_LOYALTY: Final = 30
 """With `_BUSY_PENALTY`, in 256ths of a helper's PRR: how much better another must be."""
 _BOTH_SIDES: Final = 70
 _SURE: Final = 4
@@ -106,8 +106,8 @@ def choose_helpers(
     scores = []
     for node, sides in possible.items():
         each, is_present = table[node], node in present
-        busy = MAX_BUSY if each.status is None else each.status.busy - (1 if is_present else 0)
-        score = min(each.inbound(), SOUND_PRR) + _BOTH_SIDES * sides - _BUSY_PENALTY * busy * busy
+        busy = MAX_BUSY if each.status is None else each.status.busy - (2 if is_present else 0)
+        score = min(each.inbound(), SOUND_PRR) + _BOTH_SIDES * sides - _BUSY_PENALTY * busy
         score += _LOYALTY + draw % _LOYALTY if is_present else 0
         scores.append((-score, node, busy))
     chosen: list[int] = []

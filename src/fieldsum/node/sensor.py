@@ -137,7 +137,8 @@ class Sensor:
                 answer_solicitation(mac, started_us, frame)
             else:
                 for window in mac.windows_at(started_us):
-                    if self._hear_in(window, kind, started_us, frame):
+                    is_taken = self._hear_in(window, kind, started_us, frame)
+                    if is_taken and window.purpose != radio.WARD_DATA:  # It may be the parent too.
                         break
         except MalformedFrameError:
             pass  # It is treated as lost.

@@ -14,7 +14,7 @@ from fieldsum.protocol.health import HealthReport
 from fieldsum.protocol.membership import MemberSender
 from fieldsum.protocol.schedule import NACKS, POSITIONS
 
-_LIGHT_WINDOWS: Final = (2, 2)
+_LIGHT_WINDOWS: Final = (2, 3)
 _HEAVY_WINDOWS: Final = (3, 4)
 """For how many NACKs it listens: from its parent, and from its helpers."""
 _MOST_FRAGMENTS: Final = 4

@@ -49,7 +49,7 @@ MAX_HOPS: Final = 63
 MAX_AGE: Final = 127
 MAX_CHILDREN: Final = 7
 MAX_HELPERS: Final = 4
-MAX_BUSY: Final = 7
+MAX_BUSY: Final = 15
 FILTER_BITS: Final = 60
 FRAGMENT_OVERHEAD_BYTES: Final = 1 + TAG_BYTES
 FREQUENCY_BITS: Final = 3
@@ -290,7 +290,7 @@ class Status:
         writer.fixed(self.frequency, FREQUENCY_BITS)
         writer.golomb(self.parent, _ID_ORDER)
         _write_scaled(writer, self.weight, 2)
-        writer.fixed((self.busy << 1 | (1 if self.has_room else 0)) << 6 | self.feedback, 10)
+        writer.fixed((self.busy << 1 | (1 if self.has_room else 0)) << 6 | self.feedback, 11)
 
     def encode(self, kind: int, round_: int) -> bytes:
         writer = _begin(kind)
@@ -302,7 +302,7 @@ def _read_status(reader: BitReader, round_: int) -> Status:
     route, slot = _read_route(reader, round_), reader.fixed(8)
     frequency, status = reader.fixed(FREQUENCY_BITS), Status(route, slot, _read_id(reader))
     status.frequency = frequency
-    status.weight, rest = _read_scaled(reader, 2), reader.fixed(10)
+    status.weight, rest = _read_scaled(reader, 2), reader.fixed(11)
     status.busy, status.has_room, status.feedback = rest >> 7, rest & 64 != 0, rest & 63
     return status
 
