@@ -7,6 +7,7 @@ neighbours that it depends on and for a sample of the rest, and learns of new on
 from typing import Final
 
 from fieldsum.node import mac as radio
+from fieldsum.node import salts
 from fieldsum.node.aggregator import Aggregator
 from fieldsum.node.budget import OPTIONAL, SCHEDULED, USEFUL
 from fieldsum.node.children import Children
@@ -46,7 +47,6 @@ _MOST_CREDIT_US: Final = 20_000_000
 _DOUBT_GUARD_US: Final = 15_000
 _MOST_DOUBLINGS: Final = 6
 """Its clock may be further out than it believes, so each missed beacon doubles that guard."""
-_SAMPLE, _GOSSIP = 10, 11
 
 
 class Beacons:
@@ -141,7 +141,9 @@ class Beacons:
         self._credit_us = credit_us if routing.state == DETACHED else 0
         for each in [table[node] for node in sorted(table)]:
             if has_beacon(each.node, mac.round) or each.is_base():
-                is_drawn = choice(each.node + mac.node, mac.round, _SAMPLE, len(table)) < sampled
+                is_drawn = (
+                    choice(each.node + mac.node, mac.round, salts.BEACONS, len(table)) < sampled
+                )
                 each.is_due = is_drawn or each.node in needed or each.status is None
                 guard_us = each.guard_us(mac)
                 if not routing.has_route():
@@ -170,7 +172,7 @@ class Beacons:
         neighbour.note_duty(is_listed and neighbour.node in self._routing.helpers)
         self._helping.note_beacon(beacon, neighbour.error_us)
         odds = _GOSSIP_ODDS[0 if len(self._neighbours.all) < MAX_NEIGHBOURS else 1]
-        if choice(beacon.gossip + mac.node, mac.round, _GOSSIP, odds) == 0:
+        if choice(beacon.gossip + mac.node, mac.round, salts.GOSSIP, odds) == 0:
             self.discover(beacon.gossip)
 
     def end(self) -> None:
@@ -209,7 +211,7 @@ def send_beacon(
     for each in good:
         beacon.heard |= each.bits[filter_of(mac.round)]
     if good:
-        beacon.gossip = good[choice(mac.node, mac.round, _GOSSIP, len(good))].node
+        beacon.gossip = good[choice(mac.node, mac.round, salts.GOSSIP, len(good))].node
     beacon.wards = 0
     for ward in wards:
         beacon.wards |= frames.ward_bit(ward, mac.round)

@@ -8,6 +8,7 @@ one exchange makes every change of parent. A request to a helper has no answer b
 from typing import Final
 
 from fieldsum.node import mac as radio
+from fieldsum.node import salts
 from fieldsum.node.beacons import Beacons
 from fieldsum.node.budget import ESSENTIAL, IMPORTANT
 from fieldsum.node.children import Children
@@ -25,7 +26,6 @@ _REQUESTS: Final = {DETACHED: 2, ATTACHED: 1, PROBING: 4}
 _CANDIDATES: Final = 4
 """A sensor sends at most so many join requests in a round, among so many of the best."""
 _MOST_VERDICTS: Final = 8
-_CELL: Final = 13
 
 
 class Joining:
@@ -76,7 +76,7 @@ class Joining:
             self._awaited = None
         if self._requests >= _REQUESTS[routing.state]:
             return
-        draw = choice(mac.node, mac.round, _CELL + self._requests, 1 << 16)
+        draw = choice(mac.node, mac.round, salts.CELL + self._requests, 1 << 16)
         # A neighbour opens all its cells only once it has heard that this sensor is detached.
         is_known = not routing.has_route() and mac.round > routing.changed_round + BEACON_ROUNDS
         offers = [
@@ -92,7 +92,7 @@ class Joining:
     def join_inviter(self, inviter: Neighbour, step: int) -> None:
         """Plan a join request to a neighbour that has sent an invitation in this step."""
         mac = self._mac
-        cell = choice(mac.node, mac.round, _CELL + step, INVITED_CELLS)
+        cell = choice(mac.node, mac.round, salts.CELL + step, INVITED_CELLS)
         first_us = mac.schedule.invited_us(inviter.node, step, mac.round)
         self._plan_join(inviter.node, first_us, cell, INVITED_CELLS)
 

@@ -8,6 +8,7 @@ Ratios are in 256ths.
 
 from typing import Final
 
+from fieldsum.node import salts
 from fieldsum.node.link import Peer
 from fieldsum.protocol.frames import FILTER_BITS, FREQUENCY_BITS, Status
 from fieldsum.protocol.schedule import BEACON_ROUNDS, mix
@@ -37,7 +38,6 @@ _UNTRIED_PRR: Final = 220
 _UNTRIED_SAMPLES: Final = 10
 _SWITCH_MARGIN: Final = 14
 _FEW: Final = 8
-_FILTER: Final = 11
 
 
 def filter_of(round_: int) -> int:
@@ -46,7 +46,7 @@ def filter_of(round_: int) -> int:
 
 
 def filter_bit(node: int, which: int) -> int:
-    return 1 << mix(node, which, _FILTER) % FILTER_BITS
+    return 1 << mix(node, which, salts.FILTER) % FILTER_BITS
 
 
 class Neighbour(Peer):

@@ -8,7 +8,7 @@ Nothing outside this class writes its fields. The others tell it what they have 
 
 from typing import Final
 
-from fieldsum.node import objective
+from fieldsum.node import objective, salts
 from fieldsum.node.budget import ESSENTIAL, IMPORTANT, OPTIONAL, USEFUL
 from fieldsum.node.children import Children
 from fieldsum.node.link import first_frequency
@@ -79,7 +79,6 @@ _SLACK_SHARE: Final = 24
 _NEWS_PERCENT: Final = 20
 _NEWS_LOAD: Final = 4
 """From this load, children are told at once of so large a change in their branch's load."""
-_BACKOFF, _HELPERS = 1, 2
 
 
 class Routing:
@@ -88,7 +87,7 @@ class Routing:
         self.parent: Neighbour | None = None
         self.route = Route(NO_ROUTE, 0, MAX_HOPS, 0, ANY_ROOT, -MAX_AGE)
         """With no route, its base, root and round say which routes cannot be trusted."""
-        self.slot = LAST_SLOT - choice(mac.node, 0, _BACKOFF, LAST_SLOT // 2)
+        self.slot = LAST_SLOT - choice(mac.node, 0, salts.BACKOFF, LAST_SLOT // 2)
         self.frequency = first_frequency(mac.node)
         self.next_slot = 0
         self.next_frequency = 0
@@ -300,7 +299,7 @@ class Routing:
             self.note_silence()
         else:
             neighbour.note_sent(False)
-            backoff = choice(mac.node, mac.round + neighbour.node, _BACKOFF, _BACKOFF_ROUNDS)
+            backoff = choice(mac.node, mac.round + neighbour.node, salts.BACKOFF, _BACKOFF_ROUNDS)
             neighbour.shunned_until_round = mac.round + backoff
 
     def note_refused(self, neighbour: Neighbour, was_heard: bool) -> None:
@@ -351,7 +350,7 @@ class Routing:
         mac, parent, neighbours = self._mac, self.parent, self._neighbours
         if parent is not None and mac.round >= self.changed_round:
             possible = objective.possible_helpers(neighbours.good(), parent, neighbours.bits)
-            draw = choice(mac.node, mac.round, _HELPERS, 1 << 16)
+            draw = choice(mac.node, mac.round, salts.HELPERS, 1 << 16)
             self.helpers = objective.choose_helpers(
                 neighbours.all, possible, self.helpers, self.load(), draw
             )

@@ -8,6 +8,7 @@ since its neighbours may still be searching.
 
 from typing import Final
 
+from fieldsum.node import salts
 from fieldsum.node.budget import OPTIONAL, SCHEDULED
 from fieldsum.node.mac import ANY_FRAME, SEARCH, SOLICIT, Mac
 from fieldsum.node.neighbours import Neighbours
@@ -21,7 +22,6 @@ _BURSTS: Final = 32
 _PHASES: Final = 3
 _ANSWERS: Final = 3
 """The moments at which a solicitation may be answered."""
-_PHASE, _NONCE, _ANSWER = range(6, 9)
 
 
 class Search:
@@ -52,7 +52,7 @@ class Search:
         elif self.rounds * round_us > _EAGER_US:
             period_us = round_us // _BURSTS
             half_us = period_us * _PATIENT_PERMILLE // 2000
-            first_us = mac.now_us + half_us + choice(mac.node, self.rounds, _PHASE, period_us)
+            first_us = mac.now_us + half_us + choice(mac.node, self.rounds, salts.PHASE, period_us)
             mac.expect(ANY_FRAME, 0, 0, RENDEZVOUS, first_us, half_us, _BURSTS, period_us)
         else:
             mac.scan(RENDEZVOUS, mac.now_us, mac.now_us + round_us)
@@ -62,7 +62,7 @@ class Search:
         """Keep to the budget's floor. With a clock, only a change of schedule needs this."""
         mac = self._mac
         # Sensors that restarted together must not go on asking at the same moments.
-        lead_us = LEAD_US + (choice(mac.node, 0, _PHASE, _SCATTER_US) if is_searching else 0)
+        lead_us = LEAD_US + (choice(mac.node, 0, salts.PHASE, _SCATTER_US) if is_searching else 0)
         if mac.budget.due_us(is_searching) <= mac.now_us + lead_us:
             self._solicit(is_searching)
         soonest_us = mac.now_us + mac.schedule.reply_us
@@ -72,7 +72,7 @@ class Search:
         """Ask for the time. The answer is signed with the nonce, so a recording is of no use."""
         mac, schedule = self._mac, self._mac.schedule
         at_us = mac.now_us + LEAD_US
-        self._nonce = choice(mac.node, mac.now_us >> 10 & 0x3FFFFFFF, _NONCE, 1 << 24)
+        self._nonce = choice(mac.node, mac.now_us >> 10 & 0x3FFFFFFF, salts.NONCE, 1 << 24)
         frame = mac.signer.seal(0, 0, frames.SOLICITATION, frames.encode_solicitation(self._nonce))
         mac.send_sealed(RENDEZVOUS, frame, at_us, SCHEDULED)
         half_us = (_ANSWERS + 1) * schedule.reply_us // 2
@@ -108,7 +108,7 @@ def scan_briefly(mac: Mac, round_: int, length_us: int) -> None:
     schedule, doubt_us = mac.schedule, mac.clock.uncertainty_us(mac.now_us)
     span_us = schedule.control_us - schedule.joins_us if round_ % 2 else EXTRA_BEACONS_US
     slack_us = min(span_us + 2 * doubt_us, schedule.round_us) - length_us
-    offset_us = choice(mac.node, round_, _PHASE, slack_us) if slack_us > 0 else slack_us // 2
+    offset_us = choice(mac.node, round_, salts.PHASE, slack_us) if slack_us > 0 else slack_us // 2
     from_us = schedule.step_us(0, round_) + (span_us - length_us - slack_us) // 2 + offset_us
     from_us = mac.clock.local_us(from_us)
     mac.scan(schedule.beacon_frequency(round_), from_us, from_us + length_us)
@@ -118,7 +118,7 @@ def answer_solicitation(mac: Mac, started_us: int, frame: bytes) -> None:
     body = mac.signer.unseal(0, 0, frames.SOLICITATION, frame)
     if body is not None:
         nonce, reply_us = frames.decode_solicitation(body), mac.schedule.reply_us
-        at_us = started_us + (1 + choice(mac.node, nonce, _ANSWER, _ANSWERS)) * reply_us
+        at_us = started_us + (1 + choice(mac.node, nonce, salts.ANSWER, _ANSWERS)) * reply_us
         at_ms = mac.clock.network_us(at_us) // 1000 + 1
         answer = mac.signer.seal(0, nonce, frames.TIME, frames.encode_time(at_ms))
         mac.send_sealed(RENDEZVOUS, answer, mac.clock.local_us(1000 * at_ms), OPTIONAL)

@@ -10,7 +10,7 @@ RFC 8966). journal/balancing-the-tree.md has the measurements.
 
 from typing import Final
 
-from fieldsum.node import objective
+from fieldsum.node import objective, salts
 from fieldsum.node.budget import IMPORTANT
 from fieldsum.node.children import Children
 from fieldsum.node.mac import Mac
@@ -49,7 +49,6 @@ _FIRST_PEAK: Final = 170
 _PEAK_STEP: Final = 8
 _CROWD: Final = 2
 """With so many detached neighbours, it does not add to a branch that is heavier than the peak."""
-_MOVE, _BRANCH = 1, 3
 
 
 class Selection:
@@ -98,7 +97,7 @@ class Selection:
             if each.node in inviters and each.status is not None and cost <= most:
                 most = min(most, cost * 3 // 2 + _SCATTER)
                 branches[each.status.route.root] = branches.get(each.status.route.root, each)
-        draw = choice(self._mac.node, self._mac.round, _BRANCH, max(1, len(branches)))
+        draw = choice(self._mac.node, self._mac.round, salts.BRANCH, max(1, len(branches)))
         return branches[sorted(branches)[draw]] if branches else None
 
     def _better_parent(self) -> list[Neighbour]:
@@ -116,7 +115,7 @@ class Selection:
         (cost, best), present, waited = ranked[0], routing.cost(), routing.rounds_wished()
         gain = present - cost - _LEAST_GAIN - present * _LEAST_GAIN_PERCENT // 100
         is_clear = self._is_nimble() and 2 * cost < present
-        is_drawn = choice(mac.node, mac.round, _MOVE, 100) < _MOVE_PERCENT * gain // present
+        is_drawn = choice(mac.node, mac.round, salts.MOVE, 100) < _MOVE_PERCENT * gain // present
         if gain <= 0 or not (
             is_drawn or is_clear or is_failing or waited >= 0 or watched == best.node
         ):
@@ -143,7 +142,9 @@ class Selection:
             ):
                 cost = self._cost(each, status, good)
                 if is_urgent:
-                    cost += choice(mac.node + each.node, mac.round, _MOVE, _SCATTER + cost // 8)
+                    cost += choice(
+                        mac.node + each.node, mac.round, salts.MOVE, _SCATTER + cost // 8
+                    )
                 found.append((cost + (0 if status.has_room else cost // 4), each.node))
         return [(cost, table[node]) for cost, node in sorted(found)]
 

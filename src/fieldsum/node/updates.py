@@ -9,6 +9,7 @@ load is known before it takes on more (journal/forming-a-tree.md).
 from typing import Final
 
 from fieldsum.node import mac as radio
+from fieldsum.node import salts
 from fieldsum.node.aggregator import Aggregator
 from fieldsum.node.beacons import Beacons
 from fieldsum.node.budget import IMPORTANT, USEFUL
@@ -28,7 +29,6 @@ _LOAD_PER_REACH: Final = 100
 _MOST_INVITERS: Final = 18
 """A detached sensor listens for invitations from so many neighbours."""
 _WIDE_GUARD_US: Final = 25_000
-_SAMPLE: Final = 10
 _URGENT_COPIES: Final = 2
 
 
@@ -144,7 +144,7 @@ class Updates:
         copy = 1 if guard_us > _WIDE_GUARD_US else 0
         step_us = schedule.step_us(1, 0) - schedule.step_us(0, 0)
         draws = [
-            (choice(each.node, mac.round, _SAMPLE, 256), each.node)
+            (choice(each.node, mac.round, salts.INVITERS, 256), each.node)
             for each in self._neighbours.good()
         ]
         count = min(_MOST_INVITERS, left_us // (2 * guard_us * schedule.steps))
