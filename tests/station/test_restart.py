@@ -73,8 +73,10 @@ def test_without_sound_checkpoints_it_loses_only_time(harm):
     else:
         for checkpoint in Checkpoint.load(shelf, plot.round):
             harm(checkpoint).keep(shelf)
-    assert not restart(plot).all() or harm == "stale", "the checkpoints must matter"
-    plot.run(6)
+    plot.fault("base_outage", BASE, rounds=0.01)
+    # One round alone, since after the next the base may solve it late.
+    assert not plot.run(1).all() or harm == "stale", "the checkpoints must matter"
+    plot.run(7)
     assert plot.run(6).all()
     plot.check()
 

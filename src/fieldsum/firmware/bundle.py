@@ -19,7 +19,7 @@ import gc
 import sys
 
 # Collecting only when the heap is full scatters what is live, and doubles the heap that is needed.
-gc.threshold(32 * 1024)
+gc.threshold(16 * 1024)
 
 from fieldsum.firmware import loop, provisioning_file
 from fieldsum_board import Hardware

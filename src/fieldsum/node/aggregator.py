@@ -179,6 +179,15 @@ class Aggregator:
         for part in self._deliveries.assess(child, ids, groups) if groups else []:
             self.held.update(part.group.ids)
             self._parts.append(part)
+            # All parts share the first one's tables: a heavy relay has no room for copies.
+            group, first = part.group, self._parts[0].group
+            if group is not first:
+                for channel, values in enumerate(group.values):
+                    if len(values) > len(first.values[channel]):
+                        values, first.values[channel] = first.values[channel], values
+                    first.values[channel].update(values)
+                first.coarse.update(group.coarse)
+                group.values, group.coarse = first.values, first.coarse
 
     def _scale_for_children(self) -> int:
         own = self._usual_sums * (_GAP_GAIN if self._is_behind else UNIT_GAIN) // UNIT_GAIN
@@ -239,13 +248,15 @@ class Aggregator:
         """Merge parts into `length` sums, or into whole values if those are shorter."""
         if merging.available_sums(parts) < merging.UNLIMITED:
             return merging.merge(parts, length, self._seed)
-        whole = merging.merge(parts, 0, self._seed)
-        count = sum([len(values) for values in whole.values])
+        count = sum([part.count for part in parts])
         is_light = count < _FEWEST_TO_SUM and not self._is_root
-        if is_light or count * _WHOLE_BITS < length or len(whole.whole) == len(whole.ids):
-            return whole
-        summed = merging.merge(parts, length, self._seed)
-        return summed if self._bits(summed) < self._bits(whole) else whole
+        must_stay = all(len(part.group.whole) == len(part.group.ids) for part in parts)
+        if not (is_light or must_stay or count * _WHOLE_BITS < length):
+            whole_bits = self._bits(merging.merge(parts, 0, self._seed))
+            summed = merging.merge(parts, length, self._seed)
+            if self._bits(summed) < whole_bits:
+                return summed
+        return merging.merge(parts, 0, self._seed)
 
     def _bits(self, group: Group) -> int:
         return write_groups([group], self._grids, self._is_root)[1].length

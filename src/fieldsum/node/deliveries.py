@@ -35,6 +35,7 @@ class _Source:
     def __init__(self) -> None:
         self.missed = 0  # Rounds since then.
         self.is_stale = False
+        self.learning_cost = 0  # Of the sensors that went whole lately. It fades.
         self.may_sum = False  # Judging by its message of the latest round.
 
 
@@ -42,9 +43,9 @@ class Deliveries:
     def __init__(self, sensor: int) -> None:
         self._id = sensor
         self._sources = {sensor: _Source()}
-        self._whole: set[int] = set()  # Sensors that had to be sent whole in the last round,
-        self._lost: set[int] = set()  # those of them that did not arrive,
-        self._unconfirmed: set[int] = set()  # and those of which the parent has said nothing.
+        # Sensors that had to go whole: in a message that was lost, and in one that may have been.
+        self._lost: set[int] = set()
+        self._unconfirmed: set[int] = set()
 
     def note_children(self, children: list[int]) -> None:
         known = self._sources
@@ -78,11 +79,11 @@ class Deliveries:
         source.is_stale, parts = False, []
         for group in groups:
             part, owed = Part(child, group), group.unconfirmed if source.missed else 0
-            new = {each for each in group.ids if is_stale or each in self._lost} - group.whole
+            new = [each for each in group.ids if is_stale or each in self._lost]
+            new = [each for each in new if each not in group.whole]
             if not group.length:
-                group.whole |= set(group.ids) if owed else new
-                met = [each for each in group.ids if each in self._whole]
-                part.learning_cost = _LEARNING_COST * len(met)
+                group.whole.update(group.ids if owed else new)
+                part.learning_cost = min(source.learning_cost, _LEARNING_COST * len(group.ids))
             elif (new or owed) and not group.is_doubtful:
                 cost = group.cost + _UNKNOWN_COST * (len(new) + owed)
                 if is_stale or merging.sums_needed(cost, _LUCKY_GAIN) > group.length:
@@ -102,18 +103,20 @@ class Deliveries:
 
     def settle(self, parts: list[Part], sent: list[Part], is_lost: bool, is_known: bool) -> None:
         """Close a round in which it held `parts`, and sent some in a message that may be lost."""
-        self._whole, self._lost = set(), set()
-        for part in parts:
-            self._whole |= part.group.whole
-            if is_lost or part not in sent:
-                self._lost |= part.group.whole
-                if 4 * len(part.group.whole) > len(part.group.ids) >= _MAY_SUM:
-                    self._source_of(part).is_stale = True
-        self._unconfirmed = set() if is_known else self._unconfirmed | self._whole
+        self._lost = set()
+        if is_known:
+            self._unconfirmed = set()
         for child, source in self._sources.items():
-            is_passed = any(part.child == child for part in sent)
-            source.missed = 0 if is_passed else source.missed + 1
+            source.missed += 1
+            source.learning_cost = source.learning_cost * 2 // 3
+            for part in [each for each in parts if each.child == child]:
+                whole, is_sent = part.group.whole, part in sent
+                source.learning_cost = max(source.learning_cost, _LEARNING_COST * len(whole))
+                if is_sent:
+                    source.missed = 0
+                if is_lost or not is_sent:
+                    self._lost |= whole
+                    source.is_stale |= 4 * len(whole) > len(part.group.ids) >= _MAY_SUM
+                elif not is_known:
+                    self._unconfirmed |= whole
             source.may_sum = source.may_sum and source.missed <= 2
-
-    def _source_of(self, part: Part) -> _Source:
-        return self._sources.get(part.child) or _Source()

@@ -18,6 +18,8 @@ class Part:
     def __init__(self, child: int, group: Group) -> None:
         self.child = child
         self.group = group
+        self.count = sum([len(values) for values in group.values])
+        """Of its whole values."""
         self.learning_cost = 0
         """What its whole values would add to the group's cost if they were summed."""
 
@@ -67,24 +69,27 @@ def available_sums(parts: list[Part]) -> int:
 
 
 def merge(parts: list[Part], length: int, seed: int) -> Group:
-    """Add the parts up in about `length` sums. With a length of 0, all must hold whole values."""
-    ids = sorted([sensor for part in parts for sensor in part.group.ids])
-    merged = Group(ids, len(parts[0].group.values))
-    merged.is_doubtful = parts[0].group.is_doubtful
+    """Add the parts up in about `length` sums. With a length of 0, all must hold whole values.
+
+    The parts must share their tables of values and of coarse sensors.
+    """
+    ids: list[int] = []
+    for part in parts:
+        ids += part.group.ids
+    ids.sort()
+    first, merged = parts[0].group, Group(ids, 0)
+    merged.values, merged.coarse, merged.is_doubtful = first.values, first.coarse, first.is_doubtful
     merged.length = min(-(-length // LENGTH_STEP) * LENGTH_STEP, available_sums(parts))
-    terms = [0] * merged.length
+    terms = bytearray(merged.length)
     for part in parts:
         group = part.group
         merged.tag ^= group.tag
         merged.cost += total_cost([part]) if length else group.cost
         merged.sums ^= sums.first(group.sums, merged.length)
-        merged.coarse |= group.coarse
         merged.whole |= group.whole
-        for channel, values in enumerate(group.values):
-            for sensor, symbol in values.items():
-                if sensor in group.whole or not length:
-                    merged.values[channel][sensor] = symbol
-                else:
-                    sums.add_term(terms, sums.probe_seed(seed, sensor, channel), symbol)
+        for channel, values in enumerate(group.values if length and not group.length else []):
+            for sensor in group.ids:
+                if sensor in values and sensor not in group.whole:
+                    sums.add_term(terms, sums.probe_seed(seed, sensor, channel), values[sensor])
     merged.sums ^= sums.pack(terms)
     return merged

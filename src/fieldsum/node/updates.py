@@ -12,7 +12,7 @@ from fieldsum.node import mac as radio
 from fieldsum.node import salts
 from fieldsum.node.aggregator import Aggregator
 from fieldsum.node.beacons import Beacons
-from fieldsum.node.budget import IMPORTANT, USEFUL
+from fieldsum.node.budget import ESSENTIAL, IMPORTANT, USEFUL
 from fieldsum.node.children import Children
 from fieldsum.node.joining import Joining
 from fieldsum.node.link import stranger_guard_us
@@ -21,6 +21,7 @@ from fieldsum.node.neighbours import Neighbour, Neighbours
 from fieldsum.node.routing import DETACHED, HEAVY_LOAD, Routing
 from fieldsum.node.selection import Selection
 from fieldsum.protocol import frames
+from fieldsum.protocol.payload.feedback import TOP_SCALE
 from fieldsum.protocol.schedule import INVITED_CELLS, LEAD_US, UPDATE_COPIES, choice
 
 _MOST_REACH: Final = 2
@@ -97,6 +98,7 @@ class Updates:
         mac, routing, schedule = self._mac, self._routing, self._mac.schedule
         is_inviting = self._invited_hops() > 0
         copies = routing.news if self._children.all or routing.has_route() else 0
+        first = ESSENTIAL if self._aggregator.feedback() > TOP_SCALE else IMPORTANT
         body = self._beacons.status().encode(frames.UPDATE, mac.round)
         if is_inviting:
             body = frames.encode_invitation(self._beacons.status(), mac.round, self._invited_hops())
@@ -105,7 +107,7 @@ class Updates:
             if is_inviting and copy:
                 frequency = schedule.beacon_frequency(mac.round)
             at_us = mac.now_us + LEAD_US + copy * schedule.reply_us
-            mac.send(frequency, frames.UPDATE, body, at_us, USEFUL if copy else IMPORTANT)
+            mac.send(frequency, frames.UPDATE, body, at_us, USEFUL if copy else first)
         if is_inviting:
             first_us = schedule.invited_us(mac.node, hops, mac.round)
             self._joining.listen(first_us, INVITED_CELLS, INVITED_CELLS)

@@ -109,8 +109,9 @@ class Uplink:
         """Fill as many fragments as the budget allows: members first, and then readings."""
         mac, writer, size = self._mac, BitWriter(), self._chunk_bytes
         self._header.write(writer, mac.round)
-        spare = max(0, mac.budget.left(mac.now_us))
-        room = 8 * min(mac.schedule.fragments, _MOST_FRAGMENTS, 1 + spare) * size - 1
+        # The first fragment is scheduled, unless it answers a NACK.
+        affordable = max(1, mac.budget.left(mac.now_us) + (0 if self._flags else 1))
+        room = 8 * min(mac.schedule.fragments, _MOST_FRAGMENTS, affordable) * size - 1
         if self._members:
             most = room - writer.length - 2
             writer.extend(self.membership.write_members(self._members, mac.round, most))
@@ -131,11 +132,12 @@ class Uplink:
 
     def _fit_readings(self, members: list[int], room: int) -> tuple[BitWriter, BitWriter]:
         """Return the absent members and the payload. Each reading left out lengthens the first."""
-        held = [member for member in members if member in self._aggregator.held]
-        max_bits = room - self.membership.write_absent(held).length
+        held = self._aggregator.held
+        max_bits = room - self.membership.write_absent([m for m in members if m in held]).length
+        allowed = set(members) if sum(m in held for m in members) < len(held) else None
         is_rich = self._flags & frames.WANT_SUMS != 0
         while self.has_readings and max_bits > 0:
-            ids, payload = self._aggregator.encode(max_bits, self._is_root, is_rich, set(members))
+            ids, payload = self._aggregator.encode(max_bits, self._is_root, is_rich, allowed)
             absent = self.membership.write_absent(ids)
             if absent.length + payload.length <= room:
                 return absent, payload

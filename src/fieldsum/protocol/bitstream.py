@@ -49,7 +49,7 @@ def unzigzag(code: int) -> int:
 class BitWriter:
     def __init__(self) -> None:
         self.length = 0
-        self._bytes: list[int] = []
+        self._bytes = bytearray()
         self._tail = 0  # the last `length % 8` bits
 
     def fixed(self, number: int, width: int) -> None:
@@ -190,5 +190,9 @@ def _golomb_divisor(room: int, members: int) -> int:
 
 
 def _complement(members: list[int], n: int) -> list[int]:
-    excluded = set(members)
-    return [index for index in range(n) if index not in excluded]
+    others: list[int] = []
+    for index in range(n):
+        passed = index - len(others)
+        if passed == len(members) or members[passed] != index:
+            others.append(index)
+    return others

@@ -37,9 +37,14 @@ def _check(fingerprint: int, round_: int) -> int:
 
 
 def _missing(members: list[int], present: list[int]) -> list[int]:
-    """Return the places in `members` of those that are not in `present`."""
-    kept = set(present)
-    return [index for index in range(len(members)) if members[index] not in kept]
+    """Return the places in `members` of those that are not in `present`. Both are ascending."""
+    places, at = [], 0
+    for index in range(len(members)):
+        while at < len(present) and present[at] < members[index]:
+            at += 1
+        if at == len(present) or present[at] != members[index]:
+            places.append(index)
+    return places
 
 
 def _without(members: list[int], places: list[int]) -> list[int]:

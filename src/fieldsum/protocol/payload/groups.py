@@ -124,26 +124,31 @@ def _read_group(reader: BitReader, ids: list[int], grids: tuple[Grid, ...], is_r
 def _whole_by_width(group: Group) -> list[list[int]]:
     """Return the fine sensors that travel whole, and the coarse: their symbols differ in scale."""
     ids = [each for each in group.ids if each in group.whole] if group.length else group.ids
+    if len({each in group.coarse for each in ids}) < 2:
+        return [ids]
     return [[each for each in ids if (each in group.coarse) == kind] for kind in (False, True)]
 
 
 def _write_values(writer: BitWriter, values: dict[int, int], ids: list[int], grid: Grid) -> None:
     """Write who has a value, and the values: against their median, if there are three or more."""
-    present = [index for index in range(len(ids)) if ids[index] in values] if values else []
-    write_subset(writer, present, len(ids))
-    symbols = [values[ids[index]] for index in present]
+    _write_members(writer, values, ids)
+    symbols = [values[sensor] for sensor in ids if sensor in values]
     full_order = bit_length(grid.top_symbol) - 1
     if len(symbols) < 3:
         for symbol in symbols:
             writer.golomb(symbol, full_order)
         return
-    median = sorted(symbols)[len(symbols) // 2]
-    codes = [zigzag(symbol - median) for symbol in symbols]
-    order = bit_length(sorted(codes)[len(codes) // 2] * 5 // 8)
+    symbols.sort()  # In place, here and below: a heavy relay has no room for copies.
+    median = symbols[len(symbols) // 2]
+    for index in range(len(symbols)):
+        symbols[index] = zigzag(symbols[index] - median)
+    symbols.sort()
+    order = bit_length(symbols[len(symbols) // 2] * 5 // 8)
     writer.golomb(median, full_order)
     writer.golomb(order, 1)
-    for code in codes:
-        writer.golomb(code, order)
+    for sensor in ids:
+        if sensor in values:
+            writer.golomb(zigzag(values[sensor] - median), order)
 
 
 def _read_values(reader: BitReader, values: dict[int, int], ids: list[int], grid: Grid) -> None:
@@ -161,7 +166,7 @@ def _read_values(reader: BitReader, values: dict[int, int], ids: list[int], grid
         values[sensor] = symbol
 
 
-def _write_members(writer: BitWriter, members: set[int], ids: list[int]) -> None:
+def _write_members(writer: BitWriter, members: "set[int] | dict[int, int]", ids: list[int]) -> None:
     write_subset(writer, [index for index in range(len(ids)) if ids[index] in members], len(ids))
 
 

@@ -29,8 +29,8 @@ def probe_seed(seed: int, sensor: int, channel: int) -> int:
     return (digest[0] & 63) << 24 | digest[1] << 16 | digest[2] << 8 | digest[3]
 
 
-def add_term(sums: list[int], seed: int, symbol: int) -> None:
-    """Add one reading into `sums`, a list of zeros and ones. `seed` is its probe's."""
+def add_term(sums: bytearray, seed: int, symbol: int) -> None:
+    """Add one reading into `sums`, which are zeros and ones. `seed` is its probe's."""
     code = symbol ^ symbol >> 1
     while code:
         seed = (seed + BIT_STRIDE) & STATE_MASK
@@ -44,9 +44,9 @@ def add_term(sums: list[int], seed: int, symbol: int) -> None:
         code >>= 1
 
 
-def pack(sums: list[int]) -> int:
-    """Return a list of zeros and ones as an integer, the first as its lowest bit."""
-    packed = [0] * ((len(sums) + 7) // 8)
+def pack(sums: bytearray) -> int:
+    """Return zeros and ones as an integer, the first as its lowest bit."""
+    packed = bytearray((len(sums) + 7) // 8)
     for index in range(len(sums)):
         packed[index >> 3] |= sums[index] << (index & 7)
     return int.from_bytes(bytes(packed), "little")

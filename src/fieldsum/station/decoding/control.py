@@ -21,7 +21,7 @@ class RootControl:
         self._code = float(feedback.UNIT_GAIN)
         self._variance = 1.0
         """Of the spare sums, for each sum sent."""
-        self._margin = 1.9
+        self._margin = 2.5
         """The mean spare sums to aim for, in standard deviations."""
         self._samples = 0
         self.wants_refresh = False
@@ -39,7 +39,7 @@ class RootControl:
             square = min(surplus**2 / length, 4 * self._variance)
             self._variance += (square - self._variance) / (2 * _MEMORY_ROUNDS)
         self._margin += _MARGIN_STEP * ((information_bits is None) - _FAILURE_RATE)
-        self._margin = min(max(self._margin, 1.0), 4.0)
+        self._margin = min(max(self._margin, 1.5), 4.0)
         self._samples += 1
         rate = 1 / min(self._samples + 3, _MEMORY_ROUNDS)
         self._code -= rate * surplus / length / math.log(feedback.GAIN_PER_MILLE / 1000)

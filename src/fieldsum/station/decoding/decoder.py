@@ -156,4 +156,4 @@ class Decoder:
 def _was_worth_solving(attempt: Attempt) -> bool:
     """Tell whether the group's number of sums decided the outcome."""
     group = attempt.group
-    return group.length > 0 and not attempt.is_hopeless
+    return group.length > 0 and not (attempt.is_hopeless or group.is_doubtful)
