@@ -31,6 +31,9 @@ SOUND_PRR: Final = 180
 """Above this, in 256ths, a link is as good as its measurement can show."""
 LOSS_SCALE: Final = 28
 """A link that falls this far short of sound costs two more hops, and twice as far, twenty."""
+EDGE_COST: Final = 3 * HOP
+_SAFE_SNR: Final = 16
+_MARGIN_SPAN: Final = 80
 _UNHELPED_HOPS: Final = (12, 5, 2, 1)
 """What a link costs for the fades that it cannot get round, by its number of helpers."""
 _TOO_BUSY: Final = (16, 12, 5, 1)
@@ -59,6 +62,12 @@ def price(root_load: int) -> int:
 def child_fee(weight_: int) -> int:
     """Return what a child costs a relay that has this weight without it."""
     return min(_MOST_FEE, HOP * max(0, weight_ - FREE_WEIGHT) // (CHILD_WEIGHT // 2))
+
+
+def edge_cost(snr: int) -> int:
+    """Return what a link costs for its lack of margin: rain will spoil it. SNR is in 1/16 dB."""
+    lack = max(0, min(_MARGIN_SPAN, _SAFE_SNR - snr))
+    return EDGE_COST * lack * lack // (_MARGIN_SPAN * _MARGIN_SPAN)
 
 
 def link_cost(prr: int, helpers: int) -> int:
@@ -107,7 +116,7 @@ def choose_helpers(
     for node, sides in possible.items():
         each, is_present = table[node], node in present
         busy = MAX_BUSY if each.status is None else each.status.busy - (2 if is_present else 0)
-        score = min(each.inbound(), SOUND_PRR) + _BOTH_SIDES * sides - _BUSY_PENALTY * busy
+        score = min(each.inbound(), SOUND_PRR) - edge_cost(each.snr) + _BOTH_SIDES * sides - _BUSY_PENALTY * busy
         score += _LOYALTY + draw % _LOYALTY if is_present else 0
         scores.append((-score, node, busy))
     chosen: list[int] = []

@@ -356,7 +356,7 @@ class Routing:
             )
             self._link_cost = objective.link_cost(
                 parent.quality(neighbours.bits), objective.helper_count(possible)
-            )
+            ) + objective.edge_cost(parent.snr)
 
     def plan_slot(self) -> None:
         """Plan a better slot and frequency, for a round whose beacon will confirm them.
