@@ -87,6 +87,36 @@ def test_a_helper_carries_a_branch_through_a_fade_that_lasts_the_whole_round():
     assert {plot.times_delivered(12, sensor) for sensor in range(base)} == {1}
 
 
+def test_a_helper_that_missed_the_message_fetches_it_from_the_child():
+    child, parent, helper, base = 8, 9, 10, 11
+    branch = [(leaf, 6 + leaf // 3) for leaf in range(6)] + [(6, child), (7, child)]
+    tree = [*branch, (child, parent), (helper, parent), (parent, base)]
+    plot = Plot([*tree, (child, helper)])
+    plot.run(12)
+    plot.is_lost = lambda sent, receiver: (
+        {sent.sender, receiver} == {child, parent}
+        or (sent.sender == child and not plot.frames([frames.NACK], helper, child, 12))
+    )
+    assert plot.run(1).all()
+    assert plot.frames([frames.NACK], helper, child, 12)
+    assert {plot.times_delivered(12, sensor) for sensor in range(base)} == {1}
+
+
+def test_a_child_that_helps_its_parent_still_hears_its_acknowledgement():
+    child, parent, base = 0, 1, 2
+    plot = Plot(chain(2))
+    plot.run(4)
+    routing = plot.node(parent).routing
+    request = frames.Request(parent, routing.slot, routing.frequency)
+    request.seat, request.seats = 1, 2
+    for _ in range(3):
+        plot.node(child).helping.enlist(request, 0)
+        plot.run(1)
+        assert plot.node(child).routing.route.round >= plot.node(parent).routing.route.round - 1
+        assert plot.node(child).routing.misses == 0
+    assert plot.parents()[parent] == base
+
+
 def test_only_the_helpers_that_a_sensor_names_repeat_its_message():
     """Eight sensors hear each other and the base, so more could help than are wanted."""
     plot = Plot([(a, b) for b in range(9) for a in range(b)])

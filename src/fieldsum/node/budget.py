@@ -59,8 +59,6 @@ class Budget:
         self.floor = fewest + FEWEST_EXTRAS
         spare = 3 * self.floor - most
         self._round_us = schedule.round_us
-        self._latest_us: list[int] = []
-        """When the last few extras were sent."""
         self.extras = spare - spare // _RESTART_SHARE
         """Messages in an hour, beyond the scheduled ones."""
         self._spent_us: list[int] = []
@@ -95,7 +93,6 @@ class Budget:
             return False
         if reserve != SCHEDULED:
             self._spent_us.append(at_us)
-            self._latest_us = self._latest_us[1:] + [at_us]  # noqa: RUF005
         self._sent_us = sorted(self._sent_us + [at_us])[-3 * self.floor :]  # noqa: RUF005
         return True
 
@@ -108,16 +105,13 @@ class Budget:
         last_us = sent_us[-1] if sent_us else self._started_us
         return min(due_us, last_us + (HOUR_US - _MARGIN_US) // self.floor) if is_paced else due_us
 
-    def begin(self, now_us: int) -> None:
-        """Start to count, as if the extras of the last hour had been evenly spaced."""
-        self._latest_us = [now_us - each * self._round_us for each in range(FEWEST_EXTRAS, 0, -1)]
-
     def is_idle(self, next_us: int) -> bool:
         """Return whether an hour will hold too few extras, unless one is sent before `next_us`."""
-        for index, at_us in enumerate(self._latest_us):
+        latest_us = self._spent_us[-FEWEST_EXTRAS:]
+        for index, at_us in enumerate(latest_us):
             if at_us + HOUR_US + _MARGIN_US < next_us + index * self._round_us:
                 return True
-        return False
+        return len(latest_us) < FEWEST_EXTRAS
 
     def is_recovering(self, now_us: int) -> bool:
         """Return whether it restarted within the hour, and so has only a few tokens."""

@@ -10,13 +10,13 @@ from typing import TYPE_CHECKING, Final
 from fieldsum.node import link
 from fieldsum.node.budget import ESSENTIAL, IMPORTANT, USEFUL
 from fieldsum.node.link import Inbound
-from fieldsum.node.mac import CHILD_DATA, REPLY_GUARD_US, SEND_NACK, Mac, Window
+from fieldsum.node.mac import CHILD_DATA, SEND_NACK, Mac, Window
 from fieldsum.protocol import frames
 from fieldsum.protocol.bitstream import BitReader
 from fieldsum.protocol.frames import Request
 from fieldsum.protocol.health import HealthReport, read_report
 from fieldsum.protocol.membership import MAX_MEMBERS, MemberReceiver
-from fieldsum.protocol.schedule import LAST_SLOT, LEAD_US, NACKS, POSITIONS
+from fieldsum.protocol.schedule import LAST_SLOT, LEAD_US, NACKS
 
 _NACKS_AFTER_MISSES: Final = (NACKS, 5, 2, 1, 0, 1)
 """By the rounds for which a child has been silent. After the last it is forgotten."""
@@ -168,18 +168,7 @@ class Children:
             child, attempt, frames.encode_nack(child.wanted, held), at_us, self._reserve(child)
         ):
             child.nacks += 1
-            frequency = schedule.data_frequency(node, mac.round, attempt)
-            at_us += schedule.reply_us
-            mac.expect(
-                CHILD_DATA,
-                node,
-                attempt,
-                frequency,
-                at_us,
-                REPLY_GUARD_US,
-                POSITIONS,
-                schedule.spacing_us,
-            )
+            link.await_answers(mac, CHILD_DATA, node, attempt, at_us, 0)
         self._plan_nack(child, attempt + 1)
 
     def hear(self, window: Window, started_us: int, frame: bytes) -> None:
@@ -220,9 +209,11 @@ class Children:
             child.wanted |= frames.WANT_SUMS
             return
         self._stop_asking(child.node)
-        if header.wants_ack and self._has_time(child, attempt):
-            body = frames.encode_nack(frames.WANT_NOTHING, 0)
-            self._send(child, attempt, body, self._nack_us(child, attempt), IMPORTANT)
+        at_us = self._nack_us(child, attempt)
+        is_relay = len(self.members()) >= link.COPYING_LOAD and not mac.is_base
+        is_idle = is_relay and mac.budget.is_idle(at_us + mac.schedule.round_us)
+        if (header.wants_ack or is_idle) and self._has_time(child, attempt):
+            self._send(child, attempt, frames.encode_nack(frames.WANT_NOTHING, 0), at_us, IMPORTANT)
 
     def _send(self, child: Child, attempt: int, body: bytes, at_us: int, reserve: int) -> bool:
         mac = self._mac

@@ -9,7 +9,7 @@ from typing import Final
 from fieldsum.node import link
 from fieldsum.node.budget import IMPORTANT, USEFUL
 from fieldsum.node.link import Inbound
-from fieldsum.node.mac import NACK_FOR_WARD, REPLY_GUARD_US, WARD_DATA, Mac, Window
+from fieldsum.node.mac import NACK_FOR_WARD, WARD_DATA, Mac, Window
 from fieldsum.node.neighbours import Neighbours
 from fieldsum.protocol import frames
 from fieldsum.protocol.bitstream import BitReader
@@ -27,9 +27,8 @@ _PARENT_GUARD_US: Final = 1_500
 """How far a ward's parent's clock may be from the ward's."""
 _HEAVY_WEIGHT: Final = 64
 """A helper above this weight leaves the first NACK to the child."""
-_LIGHT_TURNS: Final = 2
-_HEAVY_TURNS: Final = 3
-"""It listens for so many NACKs, by whether its ward is above that weight."""
+_TURNS: Final = 3
+"""It listens for so many NACKs."""
 
 
 def helper_hint(helper: int, ward: int) -> int:
@@ -43,10 +42,6 @@ class Ward(Inbound):
         self.seats = 0
         self.weight = 0
         self.repair = link.Repair(node, 0, 1, 0, 0, 0)
-
-    def listen_after(self, mac: Mac, heard: int) -> None:
-        turns = _HEAVY_TURNS if self.weight > _HEAVY_WEIGHT else _LIGHT_TURNS
-        self.repair.listen(mac, heard, turns)
 
 
 class Helping:
@@ -89,15 +84,13 @@ class Helping:
         return sum([_WARD_WEIGHT + ward.weight // _WARD_WEIGHT for ward in self.wards.values()])
 
     def open_round(self, own_weight: int) -> None:
-        """Listen for each ward's message, unless a child's is due at the same time."""
-        mac, schedule = self._mac, self._mac.schedule
-        self._own_weight = own_weight
+        """Listen for each ward's message, and for the NACKs that may follow it."""
+        mac, self._own_weight = self._mac, own_weight
         for ward in [self.wards[node] for node in sorted(self.wards)]:
-            at_us = mac.clock.local_us(schedule.data_us(ward.node, ward.slot, mac.round))
             ward.misses, ward.fragments = ward.misses + 1, {}
             if ward.misses > _LEASE_ROUNDS:
                 del self.wards[ward.node]
-            elif not mac.would_deafen(at_us, at_us + schedule.spacing_us * ward.count // 2, -1):
+            else:
                 ward.listen(mac, WARD_DATA)
                 self._await_nacks(ward, ward.guard_us(mac))
 
@@ -118,7 +111,7 @@ class Helping:
     def _await_nacks(self, ward: Ward, guard_us: int) -> None:
         guard_us += _PARENT_GUARD_US
         ward.repair = link.Repair(ward.node, ward.seat, ward.seats, ward.due_us, guard_us, NEVER_US)
-        ward.listen_after(self._mac, 1 if self._own_weight > _HEAVY_WEIGHT else 0)
+        ward.repair.listen(self._mac, 1 if self._own_weight > _HEAVY_WEIGHT else 0, _TURNS)
 
     def answer(self, window: Window, started_us: int, flags: int, held: int) -> None:
         """Repeat the fragments that it is this helper's turn to."""
@@ -127,7 +120,7 @@ class Helping:
             mac.close_windows(NACK_FOR_WARD, window.peer)
             return
         attempt, frequency = window.attempt, window.listen.frequency
-        ward.listen_after(mac, attempt)
+        ward.repair.listen(mac, attempt, _TURNS)
         missing = [index for index in range(ward.count) if not held >> index & 1]
         reserve = IMPORTANT if attempt > 1 and ward.weight >= self._own_weight else USEFUL
         first_us = started_us + schedule.reply_us
@@ -139,5 +132,4 @@ class Helping:
             if frame and not mac.would_deafen(at_us, at_us + mac.settings.air_us(len(frame)), -1):
                 mac.send_sealed(frequency, frame, at_us, reserve)
         if len(ward.fragments) < ward.count:
-            at_us = first_us + (POSITIONS - 1) * schedule.spacing_us
-            mac.expect(WARD_DATA, ward.node, attempt, frequency, at_us, REPLY_GUARD_US)
+            link.await_answers(mac, WARD_DATA, ward.node, attempt, started_us, POSITIONS - 1)

@@ -15,6 +15,8 @@ from fieldsum.protocol.schedule import NACKS, POSITIONS, hint
 
 COPY: Final = -1
 """The attempt that is sent unasked, by a sensor that has had little else to send."""
+COPYING_LOAD: Final = 8
+"""From this load a copy is too long, and such a sensor acknowledges a child instead."""
 CHILD_SEAT: Final = 0
 """A child's helpers have the seats after it."""
 STRANGER_GUARD_US: Final = 8_000
@@ -87,12 +89,10 @@ class Inbound(Peer):
             purpose, self.node, 0, frequency, self.due_us, guard_us, count, schedule.spacing_us
         )
         if self.count == 1:
-            frequency, at_us = (
-                schedule.data_frequency(self.node, mac.round, COPY),
-                self.due_us + schedule.copy_us,
-            )
+            frequency = schedule.data_frequency(self.node, mac.round, COPY)
+            guard_us = min(guard_us, schedule.spacing_us // 4)
             mac.expect(
-                purpose, self.node, COPY, frequency, at_us, min(guard_us, schedule.spacing_us // 4)
+                purpose, self.node, COPY, frequency, self.due_us + schedule.copy_us, guard_us
             )
 
     def take(self, mac: Mac, window: Window, started_us: int, frame: bytes) -> bytes | None:
@@ -141,6 +141,18 @@ def turns(seat: int, seats: int, attempt: int, missing: list[int]) -> list[tuple
         if order[position] == seat and fragment not in [answer[1] for answer in answers]:
             answers.append((position, fragment))
     return answers
+
+
+def await_answers(
+    mac: Mac, purpose: int, child: int, attempt: int, nack_us: int, first: int
+) -> None:
+    """Listen for the answers to a NACK, from the `first` position on."""
+    frequency, gap_us = (
+        mac.schedule.data_frequency(child, mac.round, attempt),
+        mac.schedule.spacing_us,
+    )
+    at_us, count = nack_us + mac.schedule.reply_us + first * gap_us, POSITIONS - first
+    mac.expect(purpose, child, attempt, frequency, at_us, REPLY_GUARD_US, count, gap_us)
 
 
 class Repair:

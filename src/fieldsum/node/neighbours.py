@@ -160,12 +160,11 @@ class Frequencies:
     def best(self, present: int) -> int:
         """Return the present frequency, unless another promises clearly more."""
         count = len(self._ratios)
-        best = present
-        for step in range(1, count):
-            least = self._ratios[best % count] + (_DB * _SWITCH_MARGIN if best == present else 0)
-            if self._ratios[(present + step) % count] > least:
-                best = (present + step) % count
-        return best
+        ratio, step = max(
+            [(self._ratios[(present + each) % count], -each) for each in range(count)]
+        )
+        is_clear = ratio > self._ratios[present % count] + _DB * _SWITCH_MARGIN
+        return (present - step) % count if is_clear else present
 
 
 class Neighbours:

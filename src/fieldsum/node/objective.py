@@ -34,6 +34,7 @@ LOSS_SCALE: Final = 28
 EDGE_COST: Final = 3 * HOP
 _SAFE_SNR: Final = 16
 _MARGIN_SPAN: Final = 80
+"""In 16ths of a dB: a link costs nothing more at the first, and `EDGE_COST` the second below."""
 _UNHELPED_HOPS: Final = (12, 5, 2, 1)
 """What a link costs for the fades that it cannot get round, by its number of helpers."""
 _TOO_BUSY: Final = (16, 12, 5, 1)
@@ -65,7 +66,7 @@ def child_fee(weight_: int) -> int:
 
 
 def edge_cost(snr: int) -> int:
-    """Return what a link costs for its lack of margin: rain will spoil it. SNR is in 1/16 dB."""
+    """Return what a link costs for its lack of margin: rain will spoil it."""
     lack = max(0, min(_MARGIN_SPAN, _SAFE_SNR - snr))
     return EDGE_COST * lack * lack // (_MARGIN_SPAN * _MARGIN_SPAN)
 
@@ -116,7 +117,12 @@ def choose_helpers(
     for node, sides in possible.items():
         each, is_present = table[node], node in present
         busy = MAX_BUSY if each.status is None else each.status.busy - (2 if is_present else 0)
-        score = min(each.inbound(), SOUND_PRR) - edge_cost(each.snr) + _BOTH_SIDES * sides - _BUSY_PENALTY * busy
+        score = (
+            min(each.inbound(), SOUND_PRR)
+            - edge_cost(each.snr)
+            + _BOTH_SIDES * sides
+            - _BUSY_PENALTY * busy
+        )
         score += _LOYALTY + draw % _LOYALTY if is_present else 0
         scores.append((-score, node, busy))
     chosen: list[int] = []

@@ -106,7 +106,6 @@ class Sensor:
                 self._joining.send_answer()
             elif timer == radio.JOINS_OVER:
                 self._joining.end()
-                self._updates.keep_to_floor()
                 self._updates.plan()
                 self._beacons.listen()
                 self._updates.listen()
@@ -152,7 +151,6 @@ class Sensor:
         mac.clear()
         self._upkeep.read_thermometer()
         mac.clock.set(local_us, network_us)
-        mac.budget.begin(mac.now_us)
         mac.round = network_us // mac.schedule.round_us
         self.routing.handle(states.TIME_FOUND)
         if self._place is not None:

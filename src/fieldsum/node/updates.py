@@ -18,7 +18,7 @@ from fieldsum.node.joining import Joining
 from fieldsum.node.link import stranger_guard_us
 from fieldsum.node.mac import Mac
 from fieldsum.node.neighbours import Neighbour, Neighbours
-from fieldsum.node.routing import DETACHED, HEAVY_LOAD, Routing
+from fieldsum.node.routing import DETACHED, Routing
 from fieldsum.node.selection import Selection
 from fieldsum.protocol import frames
 from fieldsum.protocol.payload.feedback import TOP_SCALE
@@ -67,13 +67,6 @@ class Updates:
             self._listen_to_parent(self._routing.parent)
         if self._routing.state == DETACHED:
             self._listen_for_invitations()
-
-    def keep_to_floor(self) -> None:
-        """Have an idle relay send an update, which is shorter than a copy of its message."""
-        mac, schedule = self._mac, self._mac.schedule
-        next_us = mac.now_us + schedule.round_us + schedule.control_us
-        if self._routing.load() >= HEAVY_LOAD and mac.budget.is_idle(next_us):
-            self._routing.note_news()
 
     def tell_aggregator(self) -> None:
         parent, route = self._routing.parent, self._routing.route

@@ -6,7 +6,6 @@ from fieldsum.node import link
 from fieldsum.node.aggregator import Aggregator
 from fieldsum.node.budget import ESSENTIAL, SCHEDULED
 from fieldsum.node.mac import Mac
-from fieldsum.node.routing import HEAVY_LOAD
 from fieldsum.protocol import frames
 from fieldsum.protocol.bitstream import BitWriter
 from fieldsum.protocol.frames import Header
@@ -14,9 +13,9 @@ from fieldsum.protocol.health import HealthReport
 from fieldsum.protocol.membership import MemberSender
 from fieldsum.protocol.schedule import NACKS, POSITIONS
 
-_LIGHT_WINDOWS: Final = (2, 3)
-_HEAVY_WINDOWS: Final = (3, 4)
-"""For how many NACKs it listens: from its parent, and from its helpers."""
+_DIRECT_NACKS: Final = 3
+_RELAYED_NACKS: Final = 4
+"""It listens for so many from its parent, and so many from its helpers."""
 _MOST_FRAGMENTS: Final = 4
 """Every fragment must arrive, at every hop, so a longer message is more often lost."""
 
@@ -57,11 +56,8 @@ class Uplink:
         self._compose()
         for index in range(len(self._chunks)):
             self._send_fragment(0, index, at_us + index * mac.schedule.spacing_us)
-        if (
-            len(self._chunks) == 1
-            and len(members) < HEAVY_LOAD
-            and mac.budget.is_idle(at_us + mac.schedule.round_us)
-        ):
+        is_short = len(self._chunks) == 1 and len(members) < link.COPYING_LOAD
+        if is_short and mac.budget.is_idle(at_us + mac.schedule.round_us):
             self._send_fragment(link.COPY, 0, at_us + mac.schedule.copy_us)
 
     def await_nacks(self, sent_us: int, guard_us: int, deadline_us: int) -> None:
@@ -92,10 +88,8 @@ class Uplink:
             self._send_fragment(attempt, index, at_us)
 
     def _listen(self, heard: int) -> None:
-        direct, relayed = _HEAVY_WINDOWS if len(self._members) >= HEAVY_LOAD else _LIGHT_WINDOWS
-        if self.seats == 1:
-            direct, relayed = direct + relayed, 0
-        self._repair.listen(self._mac, heard, direct, relayed)
+        relayed = _RELAYED_NACKS if self.seats > 1 else 0
+        self._repair.listen(self._mac, heard, _DIRECT_NACKS + _RELAYED_NACKS - relayed, relayed)
 
     def _send_fragment(self, attempt: int, index: int, at_us: int) -> None:
         mac = self._mac

@@ -35,8 +35,12 @@ def make_plan(site: Site, queries: Iterable[Query] = ()) -> Plan:
     schedule = Schedule(settings)
     if not site.external.issuperset(site.sensors.tolist()):
         _check_round(settings, schedule)
-    parent = plan_tree(site, two_way_links(site), plan.seed)
-    return replace(plan, first_parent=parent, first_slot=assign_slots(parent, site.bases, schedule))
+    for keeps_margin in (True, False):  # Short links make a deeper tree, which may not fit.
+        parent = plan_tree(site, two_way_links(site), plan.seed, keeps_margin)
+        slot = assign_slots(parent, site.bases, schedule)
+        if (slot[parent >= 0] > 0).all():
+            break
+    return replace(plan, first_parent=parent, first_slot=slot)
 
 
 def _check_round(settings: Settings, schedule: Schedule) -> None:

@@ -28,7 +28,8 @@ Floats = NDArray[np.float64]
 NO_PARENT = -1
 USABLE_PRR = 0.3
 _SAFE_LENGTH = 0.72
-"""As a share of the length of the longer sound links."""
+_SHORT_M = 100.0
+"""A link has margin up to this share of the longer sound links' length, or of so many metres."""
 _SWEEPS = 40
 _CROWDING = 1e9
 """The cost of each child that a parent has no room for."""
@@ -54,11 +55,11 @@ def two_way_links(site: Site) -> Links:
     return Links(both.row[kept].astype(np.int64), both.col[kept].astype(np.int64), both.data[kept])
 
 
-def plan_tree(site: Site, links: Links, seed: int) -> Ints:
+def plan_tree(site: Site, links: Links, seed: int, keeps_margin: bool = True) -> Ints:
     """Return each node's parent, or `NO_PARENT`."""
     count, rng = site.node_count, np.random.default_rng(seed)
     is_base, cost = np.isin(np.arange(count), site.bases), _link_costs(count, links)
-    cost += _edge_costs(site, links)
+    cost += _edge_costs(site, links) if keeps_margin else 0
     outward = (links.dst.astype(np.int32), links.src.astype(np.int32))
     graph = csr_array((cost * rng.uniform(1, 1.05, len(cost)), outward), shape=(count, count))
     nearer = dijkstra(graph, indices=site.bases, min_only=True, return_predecessors=True)[1]
@@ -124,7 +125,7 @@ def _edge_costs(site: Site, links: Links) -> Floats:
     """Return a guess at what each link costs for its lack of margin: a survey has no SNR."""
     apart = np.hypot(*(each[links.src] - each[links.dst] for each in (site.x_m, site.y_m)))
     sound = apart[links.prr >= objective.SOUND_PRR / ONE]
-    longest = max(1.0, float(np.quantile(sound, 0.9))) if len(sound) else np.inf
+    longest = max(_SHORT_M, float(np.quantile(sound, 0.9))) if len(sound) else np.inf
     lack = np.clip((apart / longest - _SAFE_LENGTH) / (1 - _SAFE_LENGTH), 0, 1)
     return np.asarray(objective.EDGE_COST * lack**2)
 
