@@ -32,10 +32,12 @@ class Search:
         self._nonce = 0
         self._phases_left = 0
         self._has_rough_time = False
+        self._has_restarted = False
 
     def begin(self, has_rough_time: bool) -> None:
         """Start to search: patiently with a clock that has only drifted, or else as it last did."""
         mac, self._has_rough_time = self._mac, has_rough_time
+        self._has_restarted = self._has_restarted or not has_rough_time
         mac.clear()
         self.rounds = max(self.rounds, _EAGER_US // mac.schedule.round_us if has_rough_time else 0)
         self.listen()
@@ -92,11 +94,10 @@ class Search:
         """
         mac = self._mac
         if self.rounds and not mac.budget.is_recovering(mac.now_us):
-            self._phases_left = _PHASES if neighbours.are_few() else 1
-            if self._has_rough_time:
-                heard = neighbours.count(True) + neighbours.count(False)
-                self._phases_left = int(2 * heard < len(neighbours.all))
-            self.rounds = 0
+            heard = neighbours.count(True) + neighbours.count(False)
+            if self._has_restarted or 2 * heard < len(neighbours.all):
+                self._phases_left = _PHASES if self._has_restarted and neighbours.are_few() else 1
+            self.rounds, self._has_restarted = 0, False
         if self._phases_left:
             self._phases_left -= 1
             until_us = mac.clock.local_us((mac.round + 1) * mac.schedule.round_us)
