@@ -33,6 +33,8 @@ _SCHEDULED_TOKENS: Final = 2
 """The last tokens are for the round's message and the beacon."""
 _SPARE_TOKENS: Final = 10
 """In the hour after a restart, it may send so many more messages than the floor."""
+_RECOVERING_EXTRAS: Final = 8
+"""Its reserves are shares of so many, or it would send no update and recruit no helper."""
 _RESTART_SHARE: Final = 8
 """One extra in so many is held back."""
 
@@ -85,7 +87,8 @@ class Budget:
         return left if tokens > _SCHEDULED_TOKENS else 0
 
     def allows(self, now_us: int, reserve: int) -> bool:
-        return 12 * self.left(now_us) > reserve * self.extras
+        share = _RECOVERING_EXTRAS if self.is_recovering(now_us) else self.extras
+        return 12 * self.left(now_us) > reserve * share
 
     def spend(self, at_us: int, round_: int, air_us: int, reserve: int) -> bool:
         """Count a frame that is to be sent at `at_us`, or return False if it may not be."""

@@ -74,7 +74,7 @@ class Sensor:
             self._beacons.note_time_found(is_unplanned)
             self._uplink.membership.assume(self.children.members())
         else:
-            self._place = self._upkeep.note_restart()
+            self._place = self._upkeep.note_restart() or self._place
             self._search.begin(False)
         return mac.step()
 
