@@ -18,6 +18,7 @@ and are not in this repository. `fieldsum example` writes worlds of our own in t
 - [Named helpers](named-helpers.md): the third design, what it gains on random sites, and what it costs on the delta.
 - [Forming a tree](forming-a-tree.md): why a fast wave of joins was worse than a slow one.
 - [Balancing the tree](balancing-the-tree.md): one price for each branch, and how local moves spoil a plan.
+- [Restarts and deaths](restarts-and-deaths.md): resuming a place from flash, waiting for a base, and how soon to leave a parent.
 - [The message budget](the-message-budget.md): a floor under every sensor's messages, and what that costs.
 - [Choosing a parent](choosing-a-parent.md): in the second design, marginal cost, and eight ways in which routing failed first.
 - [Time in a tree](time-in-a-tree.md): a rate is learnt only from a clock that traces to a base.
