@@ -10,7 +10,7 @@ runs of nearly the same code differ by about 7.
 | fault | before | after | what was lost before |
 | --- | --- | --- | --- |
 | 2% restart, with their flash | 59 | 17 | The relay asked for any parent, and its children left it. |
-| 2% restart, with blank flash | 59 | 33 | The same. |
+| 2% restart, with blank flash | 59 | 33, or 50 on an older tree | The same. |
 | 2% die | 39 | 31 to 36 | Four rounds to be sure, and then half of the join requests failed. |
 | a base is off for 1,500 s | 251, and 376 moves | 157, and 38 moves | Its tree was given up just as it came back. The outage itself is 150. |
 
