@@ -144,7 +144,7 @@ class Beacons:
                 is_drawn = (
                     choice(each.node + mac.node, mac.round, salts.BEACONS, len(table)) < sampled
                 )
-                each.is_due = is_drawn or each.node in needed or each.status is None
+                each.is_due = is_drawn or each.node in needed or self._selection.wants_news(each)
                 guard_us = each.guard_us(mac)
                 if not routing.has_route():
                     doublings = min(each.misses, _MOST_DOUBLINGS)

@@ -10,7 +10,7 @@ from typing import Final
 
 from fieldsum.node import salts
 from fieldsum.node.link import Peer
-from fieldsum.protocol.frames import FILTER_BITS, FREQUENCY_BITS, Status
+from fieldsum.protocol.frames import FILTER_BITS, FREQUENCY_BITS, Route, Status
 from fieldsum.protocol.schedule import BEACON_ROUNDS, mix
 
 ONE: Final = 256
@@ -208,6 +208,12 @@ class Neighbours:
             if each.status and not each.misses
         ]
         return found.count(has_route)
+
+    def note_load(self, route: Route) -> None:
+        """Take one neighbour's news of its branch's load for all others in that branch."""
+        for each in self.all.values() if route.exists() else ():
+            if each.status is not None and each.status.route.shares_root(route):
+                each.status.route.peak = route.peak
 
     def are_few(self) -> bool:
         return len(self.good()) < _FEW

@@ -67,7 +67,6 @@ SETTLING_ROUNDS: Final = 5
 """After a move, the costs that it changed take about this long to come back to the sensor."""
 _BACKOFF_ROUNDS: Final = 5
 _SHUNNED_ROUNDS: Final = 12
-_WISH_ROUNDS: Final = 18
 _NEWS_ROUNDS: Final = 2
 """For so long it still invites after gaining a route, or repeats an update that moved a child."""
 _FRESH_ROUNDS: Final = 4
@@ -108,9 +107,6 @@ class Routing:
         self._link_cost = HOP
         self._unheard = 0
         self._told_peak = 0
-        self._wished_slot = 0
-        self._wished_round = -_WISH_ROUNDS
-        """Since then it would have moved to a better parent, if it sent in that slot."""
         self._pushed_round = -1
 
     def handle(self, event: int) -> None:
@@ -182,11 +178,6 @@ class Routing:
         is_recent = self._mac.round <= self.route.round + _BASE_ROUNDS
         return self.route.hops == 1 and is_recent and self._unheard < _MOST_UNHEARD
 
-    def rounds_wished(self) -> int:
-        """Return for how long it has waited for room to move, or -1 if it is not waiting."""
-        rounds = self._mac.round - self._wished_round
-        return rounds if rounds < _WISH_ROUNDS else -1
-
     # What it has heard.
 
     def install(self, place: Place) -> None:
@@ -217,7 +208,6 @@ class Routing:
                 old.shunned_until_round = mac.round + _SHUNNED_ROUNDS
             self.parent, self.changed_round = parent, mac.round
             self._frequencies = Frequencies(mac.settings.frequencies)
-            self._wished_round = -_WISH_ROUNDS
             self._children.drop(parent.node)
             self.note_news()
         self._move_to(mac.schedule.slot_under(mac.node, asked_slot, parent.slot))
@@ -340,12 +330,6 @@ class Routing:
         if self._unheard > 1:  # Or it would take the route again at the parent's next frame.
             self._abandon_parent()
 
-    def wish_for(self, slot: int) -> None:
-        """Ask the children to make room, so that it can move to a parent that sends earlier."""
-        self._wished_slot = slot
-        if self.rounds_wished() < 0:
-            self._wished_round = self._mac.round
-
     def choose_helpers(self) -> None:
         mac, parent, neighbours = self._mac, self.parent, self._neighbours
         if parent is not None and mac.round >= self.changed_round:
@@ -371,13 +355,11 @@ class Routing:
         above, slot = max(parent.slot, parent.wanted_slot), self.slot
         preferred = min(LAST_SLOT, schedule.preferred_slot(mac.node, above))
         least = min(preferred, above + schedule.least_gap + _EASY_GAP)
-        is_wishing = self.rounds_wished() >= 0
-        least = max(least, self._wished_slot if is_wishing else 0)
         if slot < least <= self.room():
             slot = max(least, min(preferred, self.room() - _EASY_GAP))
         elif slot < least:
             self.wanted_slot = least
-        elif slot > preferred + _EASY_GAP + (LAST_SLOT - slot) // _SLACK_SHARE and not is_wishing:
+        elif slot > preferred + _EASY_GAP + (LAST_SLOT - slot) // _SLACK_SHARE:
             slot = preferred if mac.budget.allows(mac.now_us, OPTIONAL) else slot
         frequency = self._frequencies.best(self.frequency)
         is_safe = has_beacon(mac.node, mac.round + 1) and self.misses < _ASK_FOR_ACK

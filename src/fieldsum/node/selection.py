@@ -16,26 +16,24 @@ from fieldsum.node.children import Children
 from fieldsum.node.mac import Mac
 from fieldsum.node.neighbours import Neighbour, Neighbours
 from fieldsum.node.objective import HOP
-from fieldsum.node.routing import ATTACHED, DETACHED, PROBING, SETTLING_ROUNDS, Routing
-from fieldsum.protocol.frames import MAX_HELPERS, MAX_HOPS, NO_ROUTE, Status
+from fieldsum.node.routing import ATTACHED, DETACHED, HEAVY_LOAD, PROBING, SETTLING_ROUNDS, Routing
+from fieldsum.protocol.frames import MAX_HELPERS, NO_ROUTE, Status
 from fieldsum.protocol.schedule import BEACON_ROUNDS, LAST_SLOT, choice, has_beacon
 
 _LEAST_GAIN: Final = 2 * HOP
 _LEAST_GAIN_PERCENT: Final = 8
 """A move must gain both of these, and then some."""
-_MOVE_PERCENT: Final = 30
+_MOVE_PERCENT: Final = 70
 """The chance of a move that would gain the whole of the present cost."""
 _FAILING_PRR: Final = 120
-_OVERLOADED_PEAK: Final = 230
-"""On a link this poor, or in a branch this heavy, readings are being lost now."""
-_NIMBLE_LOAD: Final = 40
-"""A subtree this light leaves an overloaded branch without waiting for its chance."""
-_PATIENT_ROUNDS: Final = 4
-"""How long a sensor on a failing link waits for its children to make room, before it pushes."""
+"""On a link this poor, readings are being lost now."""
+_HEAVY_PEAK: Final = 130
+_OLD_NEWS_ROUNDS: Final = 12
+"""In a branch this heavy, relays watch all neighbours that were not in it so lately."""
 
 # What a move itself costs.
 _OTHER_BASE_COST: Final = 2 * HOP
-_PUSH_COST: Final = 2 * HOP
+_PUSH_COST: Final = 20 * HOP
 _NEW_HELPER_COST: Final = HOP
 _SCATTER: Final = 2 * HOP
 """Chance added to each cost, or all who need a parent at once would ask the same one."""
@@ -45,10 +43,6 @@ _DEARER_PERCENT: Final = 5
 # A detached sensor is less choosy with each round for which it has had offers.
 _FIRST_LINK_COST: Final = 3 * HOP
 _MOST_DOUBLINGS: Final = 8
-_FIRST_PEAK: Final = 170
-_PEAK_STEP: Final = 8
-_CROWD: Final = 2
-"""With so many detached neighbours, it does not add to a branch that is heavier than the peak."""
 
 
 class Selection:
@@ -70,7 +64,15 @@ class Selection:
 
     def is_restless(self) -> bool:
         """Return whether it needs fresh news of all its neighbours."""
-        return self._routing.state != ATTACHED or self._is_nimble() or self._is_failing()
+        return self._routing.state != ATTACHED or self._is_failing()
+
+    def wants_news(self, each: Neighbour) -> bool:
+        """Return whether a neighbour is unknown, or might take load off a heavy branch."""
+        routing, status = self._routing, each.status
+        if status is None or routing.route.peak < _HEAVY_PEAK or routing.load() < HEAVY_LOAD:
+            return status is None
+        is_old = each.heard_round < self._mac.round - _OLD_NEWS_ROUNDS
+        return self._sends_later(each) and (is_old or not status.route.shares_root(routing.route))
 
     def candidates(self) -> list[Neighbour]:
         """Return the neighbours to ask to be its parent in this round, the best first."""
@@ -112,22 +114,15 @@ class Selection:
             return []
         if is_failing:
             routing.choose_helpers()
-        (cost, best), present, waited = ranked[0], routing.cost(), routing.rounds_wished()
+        (cost, best), present = ranked[0], routing.cost()
         gain = present - cost - _LEAST_GAIN - present * _LEAST_GAIN_PERCENT // 100
-        is_clear = self._is_nimble() and 2 * cost < present
         is_drawn = choice(mac.node, mac.round, salts.MOVE, 100) < _MOVE_PERCENT * gain // present
-        if gain <= 0 or not (
-            is_drawn or is_clear or is_failing or waited >= 0 or watched == best.node
-        ):
+        if gain <= 0 or not (is_drawn or is_failing or watched == best.node):
             return []
-        slot = best.slot + mac.schedule.least_gap + 1
         if best.heard_round < mac.round - BEACON_ROUNDS:
             self.watched = best.node
-        elif slot <= routing.room() or (is_failing and waited > _PATIENT_ROUNDS):
-            return [best]
-        else:
-            routing.wish_for(slot)
-        return []
+            return []
+        return [best]
 
     def _ranked(self, is_urgent: bool) -> list[tuple[int, Neighbour]]:
         """Return the neighbours that could be its parent, each with its cost, cheapest first."""
@@ -166,7 +161,7 @@ class Selection:
             kept = len([node for node in routing.helpers if possible.get(node) == 2])
             cost += _NEW_HELPER_COST * max(0, min(2, len(routing.helpers)) - kept)
             cost += _OTHER_BASE_COST if theirs.base != mine.base else 0
-            cost += _PUSH_COST if each.slot + self._mac.schedule.least_gap > routing.room() else 0
+            cost += 0 if self._sends_later(each) else _PUSH_COST
         return cost
 
     def _may_ask(self, each: Neighbour, status: Status, is_urgent: bool) -> bool:
@@ -177,9 +172,10 @@ class Selection:
         if status.parent == mac.node or each.slot + mac.schedule.least_gap >= LAST_SLOT:
             return False
         if not is_urgent:
-            return status.has_room and each is not parent and each.misses < 2
+            is_later = self._sends_later(each) or self._is_failing()
+            return is_later and status.has_room and each is not parent and each.misses < 2
         if parent is None or not routing.has_route():
-            return routing.is_feasible(theirs) and self._is_good_enough(status, prr)
+            return routing.is_feasible(theirs) and self._is_good_enough(prr)
         if routing.awaits_base():  # Unless another has heard it since, the base itself is silent.
             return each is not parent and theirs.base == mine.base and theirs.round > mine.round + 1
         if parent.is_base():  # Another root will refuse if it too has lost the base.
@@ -189,17 +185,14 @@ class Selection:
         )
         return not may_be_below and parent.node not in (each.node, status.parent)
 
-    def _is_good_enough(self, status: Status, prr: int) -> bool:
+    def _is_good_enough(self, prr: int) -> bool:
         """Return whether a detached sensor should take this offer, and not wait for a better."""
-        mine, doublings = self._routing.route, max(0, min(_MOST_DOUBLINGS, self._offers - 1))
-        is_new_load = status.route.base != mine.base or mine.hops == MAX_HOPS
-        is_full = status.route.peak > _FIRST_PEAK + _PEAK_STEP * self._offers
-        if is_new_load and is_full and self._neighbours.count(False) >= _CROWD:
-            return False
+        doublings = max(0, min(_MOST_DOUBLINGS, self._offers - 1))
         return objective.link_cost(prr, MAX_HELPERS) <= _FIRST_LINK_COST << doublings
 
-    def _is_nimble(self) -> bool:
-        return self._routing.route.peak > _OVERLOADED_PEAK and self._routing.load() <= _NIMBLE_LOAD
+    def _sends_later(self, each: Neighbour) -> bool:
+        """Return whether it could be the parent with no change in the children's slots."""
+        return each.slot + self._mac.schedule.least_gap < self._routing.room()
 
     def _is_failing(self) -> bool:
         parent = self._routing.parent

@@ -398,6 +398,7 @@ class Sensor:
         if late_us is not None:
             self._note_time(neighbour, late_us)
         self.children.note_status(neighbour.node, status)
+        self.neighbours.note_load(status.route)
         if neighbour is self.routing.parent:
             self._aggregator.set_feedback(status.feedback)
             self.routing.note_alive()
