@@ -8,11 +8,13 @@ import numpy as np
 from benchmarks.swarm import checks, worlds
 from fieldsum.engine.local import LocalEngine
 from fieldsum.planner.install import make_plan
+from fieldsum.planner.manager import Manager
 from fieldsum.planner.provisioning import base_setup
 from fieldsum.query.model import Query
 from fieldsum.sim.field import Field
 from fieldsum.sim.firmware import make_sensor
 from fieldsum.station.core import Station
+from fieldsum.station.exchange import Mailbox
 
 SECRET = b"swarm"
 CONVERGED_ROUNDS = 12
@@ -26,6 +28,7 @@ class Trial:
         """The next to be run."""
         self.deliveries, self.logs = [], []
         self.shelves = {base: {} for base in site.bases}
+        self.manager, self.mailboxes = Manager(), {base: Mailbox() for base in site.bases}
         self.heard = np.zeros((world.rounds, site.sensor_count), bool)
         self.engine = LocalEngine(site, self.plan, world.rounds)
         channel = site.channels[0].name
@@ -40,6 +43,11 @@ class Trial:
             self.round += 1
             self.field.run_until(self.round * self.site.round_s)
             self.engine.run(self.field.now_s)
+            for mailbox in self.mailboxes.values():
+                self.manager.hear(mailbox.news)
+            directions = self.manager.direct(self.site, self.plan)
+            for mailbox in self.mailboxes.values():
+                mailbox.directions = directions
             self._loops.check(self.round, self.parents())
         return self.heard[self.round - rounds : self.round]
 
@@ -66,7 +74,7 @@ class Trial:
 
     def _make_base(self, base):
         setup = base_setup(self.site, self.plan, SECRET, base)
-        return Station(setup, self._deliver, self.shelves[base])
+        return Station(setup, self._deliver, self.shelves[base], self.mailboxes[base])
 
     def _deliver(self, delivery):
         self.deliveries.append(delivery)

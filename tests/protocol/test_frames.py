@@ -168,7 +168,8 @@ def test_a_report_with_a_huge_number_cannot_stop_a_base_from_writing_its_journal
     setattr(report, name, 2**38)
     report.write(writer, [8])
     with suppress(MalformedFrameError):
-        health = Health(*vars(read_report(BitReader(writer.to_bytes()), [8])).values())
+        fields = vars(read_report(BitReader(writer.to_bytes()), [8])).values()
+        health = Health(*list(fields)[: len(Health._fields)])
         Delivery(0, 0, 0, health=(health,)).encode()
 
 

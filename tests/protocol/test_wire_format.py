@@ -7,12 +7,13 @@ import struct
 from fieldsum.node.helping import helper_hint
 from fieldsum.node.link import nack_context
 from fieldsum.node.neighbours import filter_bit
-from fieldsum.protocol import frames
+from fieldsum.protocol import frames, orders
 from fieldsum.protocol.bitstream import BitReader, BitWriter
 from fieldsum.protocol.health import HealthReport
 from fieldsum.protocol.keys import Signer, network_key, node_key
 from fieldsum.protocol.membership import MemberSender
 from fieldsum.protocol.schedule import hint, mix
+from fieldsum.protocol.settings import Place
 from tests.docs import DOCS, code_blocks
 from tests.protocol.test_schedule import schedule_for
 
@@ -23,6 +24,7 @@ def status():
     made = frames.Status(frames.Route(96, 40, 3, BASE & 7, 77, ROUND - 5), SLOT, PARENT)
     made.route.is_calibrated, made.has_room = True, True
     made.frequency, made.weight, made.busy, made.feedback = 6, 28, 2, 9
+    made.wants_links, made.switch = True, orders.Switch(1, 0, ROUND + 2)
     return made
 
 
@@ -37,7 +39,10 @@ def message():
     writer.extend(sender.write_members(members, ROUND, 800))
     writer.extend(sender.write_absent([]))
     writer.fixed(1, 1)
-    HealthReport(CHILD, SENSOR, 51_200, -3, 2, 13).write(writer, members)
+    report = HealthReport(CHILD, SENSOR, 51_200, -3, 2, 13)
+    report.version, report.links = 1, [(42, 2), (SENSOR, 3)]
+    report.write(writer, members)
+    writer.fixed(0, 1)
     return writer.to_bytes()
 
 
@@ -49,6 +54,8 @@ def bodies():
     join, recruit = frames.Request(SENSOR, SLOT, 6), frames.Request(SENSOR, SLOT, 6)
     join.is_urgent, recruit.seat, recruit.seats, recruit.weight = True, 1, 2, 32
     answer = frames.encode_answer(status(), ROUND, [(CHILD, frames.ADOPTED)])
+    order = orders.encode_order(1, {0: Place(42, 9, 0, 2, BASE & 7, [(950, 0, [])], [], [], [])})
+    order = orders.sign(node_key(b"secret", CHILD), order)
     return {
         "data": (ROUND, SENSOR, 0, frames.encode_fragment(0, 1, message())),
         "NACK 2": (ROUND, SENSOR, nack_context(2), frames.encode_nack(frames.WANT_SUMS, 0b101)),
@@ -56,6 +63,12 @@ def bodies():
         "beacon": (ROUND, SENSOR, frames.BEACON, beacon.encode(123)),
         "update": (ROUND, SENSOR, frames.UPDATE, status().encode(frames.UPDATE, ROUND)),
         "invitation": (ROUND, SENSOR, frames.UPDATE, frames.encode_invitation(status(), ROUND, 2)),
+        "orders": (
+            ROUND,
+            SENSOR,
+            frames.UPDATE,
+            orders.pack(frames.ORDERS, [(CHILD, order)], 123)[0],
+        ),
         "join request": (ROUND, SENSOR, PARENT, join.encode(frames.JOIN)),
         "answer": (ROUND, SENSOR, frames.ANSWER, answer),
         "recruit": (ROUND, SENSOR, 42, recruit.encode(frames.RECRUIT)),
@@ -97,7 +110,7 @@ def test_the_code_makes_the_published_vectors():
 
 def test_the_published_keys_and_tags_follow_the_published_formulas():
     listed = {line[:21].strip(): line[21:] for line in published().splitlines()}
-    key = hmac.digest(b"secret", b"network\x03", "sha256")[:16]
+    key = hmac.digest(b"secret", b"network\x04", "sha256")[:16]
     assert listed["network key"] == key.hex()
     assert listed["sensor's key"] == hmac.digest(b"secret", b"node\0\0\1\x2c", "sha256")[:16].hex()
     for name, (*signed, body) in bodies().items():
@@ -107,6 +120,7 @@ def test_the_published_keys_and_tags_follow_the_published_formulas():
 
 def test_a_status_can_be_read_from_the_pages_table_alone():
     page, made = (DOCS / "wire-format.md").read_text(), status()
+    made.switch = None
     reader, read = BitReader(made.encode(frames.UPDATE, ROUND)[1:]), {}
     for name, code, digits in re.findall(r"(?m)^\| `(\w+)` \| `([usg])\((\d+)\)` \|", page):
         size = int(digits)
@@ -114,7 +128,7 @@ def test_a_status_can_be_read_from_the_pages_table_alone():
         if code == "s":
             exponent = max(0, (read[name] >> size) - 1)
             read[name] = (read[name] - (exponent << size)) << exponent
-    fields = vars(made) | vars(made.route) | {"cost": made.route.cost // 8, "age": 5}
+    fields = vars(made) | vars(made.route) | {"cost": made.route.cost // 8, "age": 5, "switch": 0}
     assert reader.remaining < 8
     assert read == {name: value for name, value in fields.items() if name not in ("route", "round")}
 

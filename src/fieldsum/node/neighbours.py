@@ -10,7 +10,7 @@ from typing import Final
 
 from fieldsum.node import salts
 from fieldsum.node.link import Peer
-from fieldsum.protocol.frames import FILTER_BITS, FREQUENCY_BITS, Route, Status
+from fieldsum.protocol.frames import ANY_ROOT, FILTER_BITS, FREQUENCY_BITS, MAX_HOPS, Route, Status
 from fieldsum.protocol.schedule import BEACON_ROUNDS, mix
 
 ONE: Final = 256
@@ -214,6 +214,14 @@ class Neighbours:
         for each in self.all.values() if route.exists() else ():
             if each.status is not None and each.status.route.shares_root(route):
                 each.status.route.peak = route.peak
+
+    def have_lost_a_base(self, round_: int) -> bool:
+        """Return whether a neighbour has just said that its base itself may be gone."""
+        for each in self.all.values():
+            route = each.status.route if each.status and each.heard_round == round_ else None
+            if route and not route.exists() and route.root == ANY_ROOT and route.hops < MAX_HOPS:
+                return True
+        return False
 
     def are_few(self) -> bool:
         return len(self.good()) < _FEW

@@ -8,10 +8,10 @@ import numpy as np
 
 from fieldsum.node.neighbours import MAX_NEIGHBOURS
 from fieldsum.planner.plan import NO_AREA, Plan
-from fieldsum.planner.tree import Links, choose_helpers, two_way_links
+from fieldsum.planner.tree import Links, Tables, choose_helpers, two_way_links
 from fieldsum.protocol.keys import network_key, node_key
 from fieldsum.protocol.payload.grid import Grid
-from fieldsum.protocol.schedule import LONGEST_ROUND_US
+from fieldsum.protocol.schedule import LONGEST_ROUND_US, Schedule
 from fieldsum.protocol.settings import Charges, Place, Provisioning, Settings
 from fieldsum.site import Site
 
@@ -28,6 +28,7 @@ class BaseSetup:
     """The id, slot and members of each of its children in the first tree."""
     exact: Sequence[int] = ()
     """See `Plan.exact`."""
+    has_other_bases: bool = False
 
     def exact_of(self, sensor: int) -> int:
         return self.exact[sensor] if sensor < len(self.exact) else 0
@@ -62,6 +63,10 @@ def radio_settings(site: Site, plan: Plan, secret: bytes) -> Settings:
     )
 
 
+def schedule_of(site: Site, plan: Plan) -> Schedule:
+    return Schedule(radio_settings(site, plan, b""))
+
+
 def provision(
     site: Site, plan: Plan, secret: bytes, sensor: int, is_replacement: bool = False
 ) -> Provisioning:
@@ -70,7 +75,8 @@ def provision(
     place = None if is_replacement else _first_place(site, plan, sensor)
     settings = radio_settings(site, plan, secret)
     key, exact = node_key(secret, sensor), int(plan.exact[sensor])
-    return Provisioning(sensor, key, channels, settings, place, exact)
+    order = first_tables(site, plan).order(0, sensor) if place else b""
+    return Provisioning(sensor, key, channels, settings, place, exact, order)
 
 
 def base_setup(site: Site, plan: Plan, secret: bytes, base: int) -> BaseSetup:
@@ -86,6 +92,7 @@ def base_setup(site: Site, plan: Plan, secret: bytes, base: int) -> BaseSetup:
         plan.area_of.tolist(),
         plan.first_children(base),
         plan.exact.tolist(),
+        len(site.bases) > 1,
     )
 
 
@@ -126,6 +133,11 @@ def _first_helpers(
         for seat, helper in enumerate(team, 1):
             wards[helper].append((ward, int(plan.first_slot[ward]), seat, 1 + len(team)))
     return helpers, wards
+
+
+@lru_cache(maxsize=1)
+def first_tables(site: Site, plan: Plan) -> Tables:
+    return Tables(site, _links(site), schedule_of(site, plan), plan.seed)
 
 
 @lru_cache(maxsize=1)

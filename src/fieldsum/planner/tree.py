@@ -1,12 +1,13 @@
-"""Plan a first tree from the survey, so that a new network starts balanced.
+"""Plan balanced trees from what is known of the links: the survey, or the sensors' reports.
 
 It minimises the sensors' own objective function (`node/objective.py`), but with the whole view:
 from a shortest-path tree, one sensor at a time takes the parent that lowers the total the most.
-The result is only a start. Sensors correct it by radio, and with no survey they build the same
-kind of tree themselves.
+The result is only a start, which sensors correct by radio.
 """
 
+from collections import Counter
 from dataclasses import dataclass
+from functools import cache
 
 import numba
 import numpy as np
@@ -19,8 +20,10 @@ from fieldsum.node.neighbours import GOOD_PRR, ONE
 from fieldsum.node.objective import CHILD_WEIGHT
 from fieldsum.node.routing import USUAL_CHILDREN
 from fieldsum.planner.arrays import Ints
-from fieldsum.protocol.frames import MAX_HELPERS, MAX_HOPS, max_roots
+from fieldsum.protocol.frames import MAX_HELPERS, MAX_HOPS, base_hint, max_roots
+from fieldsum.protocol.orders import encode_order
 from fieldsum.protocol.schedule import LAST_SLOT, Schedule
+from fieldsum.protocol.settings import Place
 from fieldsum.site import Site
 
 Floats = NDArray[np.float64]
@@ -31,17 +34,56 @@ _SAFE_LENGTH = 0.72
 _SHORT_M = 100.0
 """A link has margin up to this share of the longer sound links' length, or of so many metres."""
 _SWEEPS = 40
+_HEIRS = 2
+"""So many bases share the sensors of a lost one."""
 _CROWDING = 1e9
 """The cost of each child that a parent has no room for."""
 
 
 @dataclass(frozen=True)
 class Links:
-    """Pairs that the survey found in both directions, sorted by `src`, with their PRR."""
+    """Pairs that were found in both directions, sorted by `src`, with their PRR."""
 
     src: Ints
     dst: Ints
     prr: Floats
+
+    @classmethod
+    def of(cls, src: Ints, dst: Ints, prr: Floats) -> "Links":
+        order = np.lexsort((dst, src))
+        return cls(src[order].astype(np.int64), dst[order].astype(np.int64), prr[order])
+
+    def among(self, is_kept: NDArray[np.bool_]) -> "Links":
+        kept = is_kept[self.src] & is_kept[self.dst]
+        return Links(self.src[kept], self.dst[kept], self.prr[kept])
+
+
+@dataclass(frozen=True)
+class Tree:
+    parent: Ints
+    slot: Ints
+    """By node. A node that is outside the tree, or too deep in it, has slot -1."""
+
+    def places(self) -> dict[int, Place]:
+        """Return each sensor's place, as far as an order gives it."""
+        places: dict[int, Place] = {}
+        sensors = np.flatnonzero(self.slot > 0)
+        for sensor in sensors[np.argsort(self.slot[sensors])].tolist():
+            parent, slot = int(self.parent[sensor]), int(self.slot[sensor])
+            above = places.get(parent) or Place(0, 0, 0, 0, base_hint(parent), [], [], [], [])
+            above.children.append((sensor, slot, []))
+            places[sensor] = Place(
+                parent, above.slot, slot, above.hops + 1, above.base, [], [], [], []
+            )
+        return places
+
+    def roots(self) -> dict[int, list[int]]:
+        """Return each base's children."""
+        roots = np.flatnonzero((self.slot > 0) & (self.slot[self.parent] == 0))
+        return {
+            int(base): roots[self.parent[roots] == base].tolist()
+            for base in np.unique(self.parent[roots])
+        }
 
 
 def two_way_links(site: Site) -> Links:
@@ -50,13 +92,53 @@ def two_way_links(site: Site) -> Links:
     forward = csr_array((survey.prr, (survey.src, survey.dst)), shape=shape)
     worse, better = forward.minimum(forward.T), forward.maximum(forward.T)
     both = ((3 * worse + better).multiply(worse >= USABLE_PRR) / 4).tocoo()
-    kept = np.flatnonzero(both.data > 0)
-    kept = kept[np.lexsort((both.col[kept], both.row[kept]))]
-    return Links(both.row[kept].astype(np.int64), both.col[kept].astype(np.int64), both.data[kept])
+    kept = both.data > 0
+    return Links.of(both.row[kept], both.col[kept], both.data[kept])
 
 
-def plan_tree(site: Site, links: Links, seed: int, keeps_margin: bool = True) -> Ints:
-    """Return each node's parent, or `NO_PARENT`."""
+class Tables:
+    """A tree for the loss of each base, which takes in the sensors of the nearest bases too.
+
+    Each is planned when it is first wanted: a host of a large site needs only a few.
+    """
+
+    def __init__(self, site: Site, links: Links, schedule: Schedule, seed: int) -> None:
+        self._site, self._links, self._schedule, self._seed = site, links, schedule, seed
+        ends, shape = (
+            (links.src.astype(np.int32), links.dst.astype(np.int32)),
+            (site.node_count,) * 2,
+        )
+        graph = csr_array((1 / links.prr, ends), shape)
+        self._home = dijkstra(graph, indices=site.bases, min_only=True, return_predecessors=True)[2]
+        ours, theirs = self._home[links.src], self._home[links.dst]
+        ours, theirs = ours[ours != theirs], theirs[ours != theirs]
+        self._regions = {}
+        """By table: the bases whose sensors are in it."""
+        for table, base in enumerate(site.bases):
+            if heirs := Counter(theirs[ours == base].tolist()).most_common(_HEIRS):
+                self._regions[table] = [base, *(heir for heir, _ in heirs)]
+        self._planned = cache(self._plan)
+
+    def order(self, version: int, sensor: int) -> bytes:
+        """Return a sensor's order, which is empty if it is in no table."""
+        home = int(self._home[sensor])
+        tables = {t: self._planned(t)[0] for t, bases in self._regions.items() if home in bases}
+        places = {table: each[sensor] for table, each in tables.items() if sensor in each}
+        return encode_order(version, places) if places else b""
+
+    def roots(self, table: int) -> dict[int, list[int]]:
+        return self._planned(table)[1] if table in self._regions else {}
+
+    def _plan(self, table: int) -> tuple[dict[int, Place], dict[int, list[int]]]:
+        is_kept = np.isin(self._home, self._regions[table])
+        is_kept[self._site.bases[table]] = False
+        tree = plan_tree(self._site, self._links.among(is_kept), self._schedule, self._seed)
+        return tree.places(), tree.roots()
+
+
+def plan_tree(
+    site: Site, links: Links, schedule: Schedule, seed: int, keeps_margin: bool = True
+) -> Tree:
     count, rng = site.node_count, np.random.default_rng(seed)
     is_base, cost = np.isin(np.arange(count), site.bases), _link_costs(count, links)
     cost += _edge_costs(site, links) if keeps_margin else 0
@@ -67,15 +149,17 @@ def plan_tree(site: Site, links: Links, seed: int, keeps_margin: bool = True) ->
     if (placed := np.flatnonzero(parent >= 0)).size:
         room = np.where(is_base, max_roots(site.radio.max_frame_bytes), USUAL_CHILDREN)
         starts = np.searchsorted(links.src, np.arange(count + 1))
-        fees = np.array([objective.child_fee(each) for each in range(count + 1)], float)
-        prices = np.cumsum([objective.price(each) for each in range(count + 1)], dtype=float)
+        fees = np.array([objective.child_fee(each) for each in range(len(placed) + 1)], float)
+        prices = np.cumsum([objective.price(each) for each in range(len(placed) + 1)], dtype=float)
         for _ in range(_SWEEPS):
             _improve(parent, rng.permutation(placed), starts, links.dst, cost, room, fees, prices)
-    return parent
+    slot = _assign_slots(parent, site.bases, schedule)
+    if keeps_margin and (slot[placed] < 0).any():  # Short links make a tree too deep to fit.
+        return plan_tree(site, links, schedule, seed, False)
+    return Tree(parent, slot)
 
 
-def assign_slots(parent: Ints, bases: tuple[int, ...], schedule: Schedule) -> Ints:
-    """Return each node's slot, or -1 for one that is outside the tree or too deep in it."""
+def _assign_slots(parent: Ints, bases: tuple[int, ...], schedule: Schedule) -> Ints:
     slot, level = np.full(len(parent), -1), np.array(bases)
     slot[level] = 0
     for _ in range(MAX_HOPS - 1):

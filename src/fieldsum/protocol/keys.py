@@ -9,7 +9,7 @@ import struct
 from hashlib import sha256
 from typing import Final
 
-WIRE_VERSION: Final = 3
+WIRE_VERSION: Final = 4
 """It goes into the network key, so a node never accepts a frame of another version."""
 KEY_BYTES: Final = 16
 TAG_BYTES: Final = 4
