@@ -19,6 +19,7 @@ and are not in this repository. `fieldsum example` writes worlds of our own in t
 - [Forming a tree](forming-a-tree.md): why a fast wave of joins was worse than a slow one.
 - [Balancing the tree](balancing-the-tree.md): one price for each branch, and how local moves spoil a plan.
 - [Restarts and deaths](restarts-and-deaths.md): resuming a place from flash, waiting for a base, and how soon to leave a parent.
+- [A manager](a-manager.md): three splits between sensor and base, and why it plans only for lost bases.
 - [The message budget](the-message-budget.md): a floor under every sensor's messages, and what that costs.
 - [Choosing a parent](choosing-a-parent.md): in the second design, marginal cost, and eight ways in which routing failed first.
 - [Time in a tree](time-in-a-tree.md): a rate is learnt only from a clock that traces to a base.

@@ -65,6 +65,15 @@ def test_a_base_that_has_lost_only_its_backhaul_keeps_its_sensors():
     assert manager.direct(plot.site, plot.plan).switch == (0, 1, 23)
 
 
+def test_a_manager_that_restarts_does_not_order_the_same_switch_again():
+    plot, manager = Plot(STRIP, bases=2), Manager()
+    manager.hear([News(EAST, 5, False, []), News(WEST, 9, True, [])])
+    manager.direct(plot.site, plot.plan)
+    manager = Manager.model_validate_json(manager.model_dump_json(exclude={"closed"}))
+    manager.hear([News(EAST, 5, False, []), News(WEST, 30, True, [])])
+    assert manager.direct(plot.site, plot.plan).switch == (0, 1, 12)
+
+
 def test_a_relay_can_neither_forge_an_order_nor_bring_back_an_old_one():
     plot = Plot(STRIP, bases=2)
     plot.run(1)
@@ -97,4 +106,6 @@ async def test_the_live_manager_directs_a_base_and_takes_no_news_of_one_from_ano
             stack.callback(asyncio.create_task(work).cancel)
         await until(lambda: radio.mailbox.directions.switch)
         assert radio.mailbox.directions.switch == (0, 1, 12)
-        assert Manager.model_validate_json((await store.manager.get("state")).value).lost == {EAST}
+        assert Manager.model_validate_json((await store.manager.get("state")).value).lost == {
+            EAST: -1
+        }

@@ -36,6 +36,10 @@ def decode_plan(data: bytes) -> Plan:
             exact=np.array(values.get("exact", [0] * len(values["area_of"])), np.int64),
             first_parent=np.array(values["first_parent"], np.int64),
             first_slot=np.array(values["first_slot"], np.int64),
+            first_roots=tuple(
+                {int(base): roots for base, roots in table.items()}
+                for table in values.get("first_roots", ())
+            ),
         )
     except (zlib.error, KeyError, ValueError, TypeError) as error:
         raise FieldsumError(f"the stored plan is damaged: {error}") from error

@@ -12,8 +12,8 @@ import numpy as np
 from pydantic import BaseModel, ConfigDict, Field, TypeAdapter
 
 from fieldsum.planner.plan import Plan
-from fieldsum.planner.provisioning import first_tables, schedule_of
-from fieldsum.planner.tree import Links, Tables, two_way_links
+from fieldsum.planner.provisioning import schedule_of
+from fieldsum.planner.tree import Links, Tables
 from fieldsum.protocol.health import GRADES
 from fieldsum.site import Site
 
@@ -65,7 +65,7 @@ class Version(_Json):
 
     number: int
     orders: dict[int, bytes]
-    roots: list[dict[int, list[int]]]
+    roots: tuple[dict[int, list[int]], ...]
     """By table and base."""
 
 
@@ -80,7 +80,8 @@ class Manager(_Json):
     """By sensor: when it reported its links, if that was since the last plan."""
     closed: dict[int, int] = {}
     """By base: its last round."""
-    lost: set[int] = set()
+    lost: dict[int, int] = {}
+    """The same, of those that are lost."""
     alarm_round: int = -1
     """The last in which a base's sensors had neighbours that had lost theirs."""
     directions: Directions = Directions()
@@ -90,7 +91,8 @@ class Manager(_Json):
         for base, round_, is_beside_lost, reports in news:
             if round_ > self.closed.get(base, -1):
                 self.closed[base] = round_
-                self.lost.discard(base)
+                if round_ > self.lost.get(base, round_):
+                    del self.lost[base]
                 self.alarm_round = max(self.alarm_round, round_ if is_beside_lost else -1)
                 for sensor, version, links in reports:
                     self.held[sensor] = version
@@ -108,22 +110,16 @@ class Manager(_Json):
             orders = {s: o for s, o in newest.orders.items() if self.held.get(s) != newest.number}
             if len(orders) <= (1 - _READY_SHARE) * len(newest.orders):
                 self.ready = newest
-        for table, base in enumerate(site.bases):
-            is_lost = self.closed.get(base, -1) + _SILENT_ROUNDS <= self.alarm_round
-            if is_lost and base not in self.lost:
-                self.lost.add(base)
-                number, heirs = self._table(site, plan, table)
+        ready = self.ready or Version(number=0, orders={}, roots=plan.first_roots)
+        for table, (base, heirs) in enumerate(zip(site.bases, ready.roots, strict=False)):
+            closed = self.closed.get(base, -1)
+            if closed + _SILENT_ROUNDS <= self.alarm_round and base not in self.lost:
+                self.lost[base] = closed
                 # A table leaves out one base, and is of no use if it counts on another lost one.
-                if heirs and self.lost.isdisjoint(heirs):
-                    switch, roots = (number, table, round_ + 1 + _NOTICE_ROUNDS), heirs
+                if heirs and self.lost.keys().isdisjoint(heirs):
+                    switch, roots = (ready.number, table, round_ + 1 + _NOTICE_ROUNDS), heirs
         self.directions = Directions(orders=orders, switch=switch, roots=roots)
         return self.directions
-
-    def _table(self, site: Site, plan: Plan, table: int) -> tuple[int, dict[int, list[int]]]:
-        """Return the version that the sensors hold, and the roots in one of its tables."""
-        if self.ready is None:
-            return 0, first_tables(site, plan).roots(table)
-        return self.ready.number, self.ready.roots[table] if table < len(self.ready.roots) else {}
 
     def _plan(self, site: Site, plan: Plan) -> Version:
         links, is_working = measured_links(site, self.links), np.ones(site.node_count, bool)
@@ -131,26 +127,20 @@ class Manager(_Json):
         tables = Tables(site, links.among(is_working), schedule_of(site, plan), plan.seed)
         number = self.newest.number + 1 if self.newest else 1
         orders = {sensor: tables.order(number, sensor) for sensor in site.sensors.tolist()}
-        roots = [tables.roots(table) for table in range(len(site.bases))]
+        roots = tables.roots()
         return Version(number=number, orders={s: o for s, o in orders.items() if o}, roots=roots)
 
 
 def measured_links(site: Site, reports: dict[int, list[tuple[int, int]]]) -> Links:
-    """Return the links that either end has reported, and the survey's where neither has spoken."""
-    count, survey = site.node_count, two_way_links(site)
+    """Return the links that either end has reported."""
+    count = site.node_count
     rows = [(s, node, grade) for s, links in reports.items() for node, grade in links]
     src, dst, grade = np.array(rows, np.int64).reshape(-1, 3).T
     is_sound = (src < count) & (dst < count) & (src != dst)
     src, dst, prr = src[is_sound], dst[is_sound], np.array(GRADES)[grade[is_sound]] / 100
-    listed = np.bincount(src, minlength=count)
-    pair, which, ends = np.unique(
-        np.minimum(src, dst) * count + np.maximum(src, dst), return_inverse=True, return_counts=True
-    )
-    low, high, prr = pair // count, pair % count, np.bincount(which, prr) / ends
-    prr[ends == 1] = GRADES[0] / 100  # A plan needs all its links, so both ends must vouch.
-    is_kept = (listed[survey.src] == 0) & (listed[survey.dst] == 0)
-    return Links.of(
-        np.r_[low, high, survey.src[is_kept]],
-        np.r_[high, low, survey.dst[is_kept]],
-        np.r_[prr, prr, survey.prr[is_kept]],
-    )
+    pairs = np.minimum(src, dst) * count + np.maximum(src, dst)
+    pairs, which, ends = np.unique(pairs, return_inverse=True, return_counts=True)
+    low, high, prr = pairs // count, pairs % count, np.bincount(which, prr) / ends
+    # A tree needs every one of its links, so one is doubted unless each sensor on it lists it.
+    prr[(ends == 1) & ~np.isin([low, high], site.bases).any(axis=0)] = GRADES[0] / 100
+    return Links.of(np.r_[low, high], np.r_[high, low], np.r_[prr, prr])

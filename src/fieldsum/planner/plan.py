@@ -26,6 +26,8 @@ class Plan:
     first_parent: Ints = field(default_factory=lambda: np.zeros(0, np.int64))
     first_slot: Ints = field(default_factory=lambda: np.zeros(0, np.int64))
     """By node id: the first tree. A node outside it has -1, and one added later has no entry."""
+    first_roots: tuple[dict[int, list[int]], ...] = ()
+    """For the loss of each base: the other bases' children in the tables that were installed."""
 
     def first_children(self, node: int) -> list[tuple[int, int, list[int]]]:
         """Return the id, slot and members of each of a node's children in the first tree."""

@@ -75,7 +75,7 @@ def provision(
     place = None if is_replacement else _first_place(site, plan, sensor)
     settings = radio_settings(site, plan, secret)
     key, exact = node_key(secret, sensor), int(plan.exact[sensor])
-    order = first_tables(site, plan).order(0, sensor) if place else b""
+    order = _first_tables(site, plan).order(0, sensor) if place else b""
     return Provisioning(sensor, key, channels, settings, place, exact, order)
 
 
@@ -136,7 +136,7 @@ def _first_helpers(
 
 
 @lru_cache(maxsize=1)
-def first_tables(site: Site, plan: Plan) -> Tables:
+def _first_tables(site: Site, plan: Plan) -> Tables:
     return Tables(site, _links(site), schedule_of(site, plan), plan.seed)
 
 

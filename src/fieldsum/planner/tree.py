@@ -126,8 +126,10 @@ class Tables:
         places = {table: each[sensor] for table, each in tables.items() if sensor in each}
         return encode_order(version, places) if places else b""
 
-    def roots(self, table: int) -> dict[int, list[int]]:
-        return self._planned(table)[1] if table in self._regions else {}
+    def roots(self) -> tuple[dict[int, list[int]], ...]:
+        """Return each base's children in each table."""
+        tables = range(len(self._site.bases))
+        return tuple(self._planned(each)[1] if each in self._regions else {} for each in tables)
 
     def _plan(self, table: int) -> tuple[dict[int, Place], dict[int, list[int]]]:
         is_kept = np.isin(self._home, self._regions[table])

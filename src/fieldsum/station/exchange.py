@@ -15,7 +15,7 @@ _RESEND_ROUNDS = 36
 """An order is sent again if its sensor has not confirmed it in this time."""
 _FRAMES_A_ROUND = 12
 """About half of what the duty cycle allows."""
-_RUSH_US, _TRICKLE_ROUNDS = 24 * HOUR_US, 8
+_RUSH_US, _TRICKLE_ROUNDS = 24 * HOUR_US, 24
 """After a site's first day, a root is sent a frame only in one round in so many."""
 _KEPT_NEWS = 12
 

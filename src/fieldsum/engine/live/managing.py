@@ -32,7 +32,7 @@ async def manage(store: Store, clock: Clock, plan: Plan) -> None:
                 )
         plans = manager.ready, manager.newest
         directions = await asyncio.to_thread(manager.direct, store.site.known.latest, plan)
-        if (state := manager.model_dump_json(exclude={"closed"})) != saved:
+        if (state := manager.model_dump_json(exclude={"closed", "alarm_round"})) != saved:
             if plans != (manager.ready, manager.newest):
                 await store.plans.put("state", state.encode())
             await store.manager.put("state", (saved := state).encode())
