@@ -5,9 +5,9 @@ state, sends at least a **floor** of messages in any hour, and never more than t
 That keeps the promise without knowing anything of the others.
 
 The floor is a message in each round, a beacon in every third, and a few **extras**: NACKs, repeats
-and joins. A sensor with too few of those sends a copy of its message, which spares its parent a
-NACK, or, if it is a relay, an update. A sensor that restarts cannot know what it has
-sent, so the cap is kept by a token bucket over the last hour, which a restart empties.
+and joins. A sensor with too few of those sends a copy of its message or, if it is a relay, an
+acknowledgement: journal/the-message-budget.md says what they buy. A sensor that restarts cannot
+know what it has sent, so the cap is kept by a token bucket, which a restart empties.
 
 A sender says how important a frame is by a **reserve**: the share of the hour's extras, in
 twelfths, that must be left for more important ones.

@@ -75,49 +75,37 @@ class Inbound(Peer):
         """The fragments in its latest message."""
         self.fragments: dict[int, bytes] = {}
         """This round's frames, by index."""
-        self._may_grow = True
 
     def listen(self, mac: Mac, purpose: int) -> None:
-        """Open this round's windows. A long message may have grown, and its first frame be lost."""
-        schedule, guard_us = mac.schedule, self.guard_us(mac)
+        """Open this round's windows: for as many fragments as last time, or for a copy."""
+        schedule, guard_us, gap_us = mac.schedule, self.guard_us(mac), mac.schedule.spacing_us
         self.fragments = {}
         self.due_us = mac.clock.local_us(schedule.data_us(self.node, self.slot, mac.round))
-        count = min(schedule.fragments, self.count + (1 if self._may_grow else 0))
-        count = count if 4 * guard_us < schedule.spacing_us else 1
-        frequency = self.tuning(mac)
-        mac.expect(
-            purpose, self.node, 0, frequency, self.due_us, guard_us, count, schedule.spacing_us
-        )
+        count = self.count if 4 * guard_us < gap_us else 1
+        mac.expect(purpose, self.node, 0, self.tuning(mac), self.due_us, guard_us, count, gap_us)
         if self.count == 1:
             frequency = schedule.data_frequency(self.node, mac.round, COPY)
-            guard_us = min(guard_us, schedule.spacing_us // 4)
-            mac.expect(
-                purpose, self.node, COPY, frequency, self.due_us + schedule.copy_us, guard_us
-            )
+            at_us = self.due_us + schedule.copy_us
+            mac.expect(purpose, self.node, COPY, frequency, at_us, min(guard_us, gap_us // 4))
 
     def take(self, mac: Mac, window: Window, started_us: int, frame: bytes) -> bytes | None:
         """Keep a frame whose tag was right. Return the message, if this completes it."""
         index, count = frames.decode_fragment(frame)
-        spacing_us = mac.schedule.spacing_us
+        purpose, gap_us = window.purpose, mac.schedule.spacing_us
         if count != self.count:
             self.count, self.fragments = count, {}
         if window.attempt == 0 and not self.fragments:
-            late_us = started_us - index * spacing_us - self.due_us
+            late_us = started_us - index * gap_us - self.due_us
             self.note_lateness(late_us)
             self.due_us += late_us
-            mac.close_windows(window.purpose, self.node)
-            frequency, next_us = window.listen.frequency, started_us + spacing_us
-            left = count - 1 - index
-            mac.expect(
-                window.purpose, self.node, 0, frequency, next_us, REPLY_GUARD_US, left, spacing_us
-            )
+            mac.close_windows(purpose, self.node)
+            frequency, at_us, left = window.listen.frequency, started_us + gap_us, count - 1 - index
+            mac.expect(purpose, self.node, 0, frequency, at_us, REPLY_GUARD_US, left, gap_us)
         self.fragments[index] = frame
         if len(self.fragments) < count:
             return None
-        message = b"".join([self.fragments[each][1:-TAG_BYTES] for each in range(count)])
-        self._may_grow = 4 * len(message) > 3 * mac.settings.max_frame_bytes
-        mac.close_windows(window.purpose, self.node)
-        return message
+        mac.close_windows(purpose, self.node)
+        return b"".join([self.fragments[each][1:-TAG_BYTES] for each in range(count)])
 
 
 def nack_context(attempt: int) -> int:
@@ -143,15 +131,11 @@ def turns(seat: int, seats: int, attempt: int, missing: list[int]) -> list[tuple
     return answers
 
 
-def await_answers(
-    mac: Mac, purpose: int, child: int, attempt: int, nack_us: int, first: int
-) -> None:
-    """Listen for the answers to a NACK, from the `first` position on."""
-    frequency, gap_us = (
-        mac.schedule.data_frequency(child, mac.round, attempt),
-        mac.schedule.spacing_us,
-    )
-    at_us, count = nack_us + mac.schedule.reply_us + first * gap_us, POSITIONS - first
+def await_answers(mac: Mac, purpose: int, child: int, attempt: int, at_us: int, first: int) -> None:
+    """Listen for the answers to the NACK that starts at `at_us`, from the `first` position on."""
+    schedule, gap_us, count = mac.schedule, mac.schedule.spacing_us, POSITIONS - first
+    frequency = schedule.data_frequency(child, mac.round, attempt)
+    at_us += schedule.reply_us + first * gap_us
     mac.expect(purpose, child, attempt, frequency, at_us, REPLY_GUARD_US, count, gap_us)
 
 

@@ -108,9 +108,8 @@ class Neighbour(Peer):
     def note_sent(self, is_heard: bool) -> None:
         """Take what a parent said of a first attempt."""
         self._sent_samples = min(self._sent_samples + 1, _MEMORY)
-        self._sent_ratio += (
-            (_DB * ONE if is_heard else 0) - self._sent_ratio
-        ) // self._sent_samples
+        change = (_DB * ONE if is_heard else 0) - self._sent_ratio
+        self._sent_ratio += change // self._sent_samples
 
     def inbound(self) -> int:
         """Return the share of its frames that arrive here."""
@@ -125,10 +124,8 @@ class Neighbour(Peer):
         """Return the PRR of the link's worse direction. `bits` are this sensor's in a filter."""
         inbound = self.inbound()
         guess = inbound if self.lists(bits) else inbound * _UNLISTED_PERCENT // 100
-        samples = self._sent_samples
-        outbound = (guess * _PRIOR_SAMPLES + self._sent_ratio * samples // _DB) // (
-            _PRIOR_SAMPLES + samples
-        )
+        sent = self._sent_ratio * self._sent_samples // _DB
+        outbound = (guess * _PRIOR_SAMPLES + sent) // (_PRIOR_SAMPLES + self._sent_samples)
         return (3 * min(inbound, outbound) + max(inbound, outbound)) // 4
 
     def lists(self, bits: list[int]) -> bool:
@@ -202,12 +199,8 @@ class Neighbours:
 
     def count(self, has_route: bool) -> int:
         """Return how many of the neighbours that are still heard have a route, or have none."""
-        found = [
-            each.status.route.exists()
-            for each in self.all.values()
-            if each.status and not each.misses
-        ]
-        return found.count(has_route)
+        heard = [each.status for each in self.all.values() if each.status and not each.misses]
+        return [status.route.exists() for status in heard].count(has_route)
 
     def note_load(self, route: Route) -> None:
         """Take one neighbour's news of its branch's load for all others in that branch."""

@@ -3,7 +3,7 @@
 A cost is what one more reading on a path costs the network, and `HOP` is that of one good link. It
 has three parts:
 
-- the path's links, for the readings that they lose;
+- the path's links, for the readings that they lose, and would lose in rain;
 - the **price** of its branch. Every relay that sums must send as many sums as its root, so it is
   the root's load that drains them all. The price rises as its square;
 - the parent's cost of listening to one more child, which the whole subtree shares.
@@ -44,8 +44,6 @@ _BUSY_PENALTY: Final = 24
 _LOYALTY: Final = 30
 """With `_BUSY_PENALTY`, in 256ths of a helper's PRR: how much better another must be."""
 _BOTH_SIDES: Final = 70
-_SURE: Final = 4
-"""Of those that only one side lists, about one in so many is really in touch with the parent."""
 _MOST_RECRUITS: Final = 2
 """A neighbour that has left so many requests unconfirmed is not asked again for a while."""
 
@@ -101,11 +99,6 @@ def possible_helpers(good: list[Neighbour], parent: Neighbour, bits: list[int]) 
     return found
 
 
-def helper_count(possible: dict[int, int]) -> int:
-    """Return how many of the possible helpers can be counted on."""
-    return sum([_SURE if sides == 2 else 1 for sides in possible.values()]) // _SURE
-
-
 def choose_helpers(
     table: dict[int, Neighbour], possible: dict[int, int], present: list[int], load: int, draw: int
 ) -> list[int]:
@@ -117,12 +110,8 @@ def choose_helpers(
     for node, sides in possible.items():
         each, is_present = table[node], node in present
         busy = MAX_BUSY if each.status is None else each.status.busy - (2 if is_present else 0)
-        score = (
-            min(each.inbound(), SOUND_PRR)
-            - edge_cost(each.snr)
-            + _BOTH_SIDES * sides
-            - _BUSY_PENALTY * busy
-        )
+        score = min(each.inbound(), SOUND_PRR) - edge_cost(each.snr)
+        score += _BOTH_SIDES * sides - _BUSY_PENALTY * busy
         score += _LOYALTY + draw % _LOYALTY if is_present else 0
         scores.append((-score, node, busy))
     chosen: list[int] = []

@@ -352,7 +352,7 @@ class Routing:
                 neighbours.all, possible, self.helpers, self.load(), draw
             )
             self._link_cost = objective.link_cost(
-                parent.quality(neighbours.bits), objective.helper_count(possible)
+                parent.quality(neighbours.bits), len(possible)
             ) + objective.edge_cost(parent.snr)
 
     def plan_slot(self) -> None:

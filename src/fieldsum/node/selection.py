@@ -153,7 +153,7 @@ class Selection:
         )
         possible, load = objective.possible_helpers(good, each, bits), routing.load()
         is_same_root = routing.has_route() and theirs.hops > 0 and theirs.shares_root(mine)
-        cost = objective.link_cost(each.quality(bits), objective.helper_count(possible))
+        cost = objective.link_cost(each.quality(bits), len(possible))
         cost += objective.edge_cost(each.snr) + objective.path_cost(
             status, load, mine.peak - load if is_same_root else theirs.peak, False
         )

@@ -68,11 +68,9 @@ class Uplink:
         if is_short and mac.budget.is_idle(at_us + mac.schedule.round_us):
             self._send_fragment(link.COPY, 0, at_us + mac.schedule.copy_us)
 
-    def await_nacks(self, sent_us: int, guard_us: int, deadline_us: int) -> None:
-        mac = self._mac
-        self._repair = link.Repair(
-            mac.node, link.CHILD_SEAT, self.seats, sent_us, guard_us, deadline_us
-        )
+    def await_nacks(self, sent_us: int, guard_us: int, last_us: int) -> None:
+        node = self._mac.node
+        self._repair = link.Repair(node, link.CHILD_SEAT, self.seats, sent_us, guard_us, last_us)
         self._listen(0)
 
     def answer(self, attempt: int, started_us: int, flags: int, held: int) -> None:
