@@ -16,6 +16,7 @@ and are not in this repository. `fieldsum example` writes worlds of our own in t
 - [The second baseline](second-baseline.md): the first design once crystals feel the weather and links change.
 - [Choosing the second design](choosing-the-second-design.md): a manager, ETX with ACKs, several carriers and ours, in seven worlds.
 - [Named helpers](named-helpers.md): the third design, what it gains on random sites, and what it costs on the delta.
+- [Mending a link](mending-a-link.md): a second chance for helpers, a margin for rain, and where the charge goes.
 - [Forming a tree](forming-a-tree.md): why a fast wave of joins was worse than a slow one.
 - [Balancing the tree](balancing-the-tree.md): one price for each branch, and how local moves spoil a plan.
 - [Restarts and deaths](restarts-and-deaths.md): resuming a place from flash, waiting for a base, and how soon to leave a parent.

@@ -77,7 +77,17 @@ random sites, one run each:
 A calm delta gave 96.7%, 98.7% and 98.5%. The radio's round is now at most ten minutes, which mends the promise for
 hourly readings.
 
-**This is the top-up that we refused above.** A sensor with too few extras sends a copy of its message, or an update. The
-copy does spare NACKs, but it is sent because the count is low, and the workloads call such a frame a defect. We have not
-measured the network at the same cap without them, so we cannot claim that they earn their place. The way out is a
-network whose relays need no more than three times the messages and beacons alone, which is 24 an hour.
+**This is the top-up that we refused above.** A sensor with too few extras sends a copy of its message or, if it relays
+for eight or more, an acknowledgement to a child. Both are sent because the count is low. So we measured what they buy
+at the same cap, on five planned sites, one run each:
+
+| | NACKs for 100 messages | lost on links | years: first, 1%, median | messages an hour |
+| --- | --- | --- | --- | --- |
+| with them | 19 | 0.68% | 6.6, 7.3, 9.0 | 14.3 |
+| without them, at a cap that nothing then guarantees | 24 | 0.88% | 6.6, 7.6, 9.7 | 11.6 |
+
+Each of the five lost less with them. A copy spares the parent a NACK, and gives the helpers a second chance to hear. The
+quiet sensors pay, and the first battery does not change. The gain is small, and the higher cap is still the larger reason.
+
+A floor of messages and beacons alone gives a cap of 24. That lost 14% on links against 2.7%, since parents ran out of
+NACKs. It was measured before [the links were mended](mending-a-link.md), and not again.
