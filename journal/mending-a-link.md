@@ -49,6 +49,14 @@ The first plan has no SNR, so it takes a link's length as a hint, and drops the 
 From old surveys or none, 46 rounds after the start, the margin gave less: 6.5% to 5.9%, with 1.4 more hops. On the
 deepest of those sites it lost more, 8.5% against 6.3%.
 
+**The margin has a price where it never rains on the links.** On `storm`, 30 rounds, it gave 12.3 hops against 9.3, a
+heaviest root of 280 against 175, and three times the moves; 97.7% were heard against 98.1%. That run spared links to a
+base, which did not help, and was not kept. A cost of 1.75 hops gave a root of 210, and lost 1.3% in rain against 0.8%.
+
+On four sites that were not tuned on, for 60 rounds, all these changes and those to the rest of the node took the loss on
+links from 0.78% to 0.56%, and 1% of batteries from 7.0 to 7.3 years. The first battery stayed at 6.5. On `storm` the loss
+went from 1.4% to 1.6%, and the first battery from 5.4 years to 5.1.
+
 ## What lost
 
 | option | lost on links | years |
