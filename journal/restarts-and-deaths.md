@@ -42,6 +42,9 @@ Asking in the order of time takes the worse routes too. On four larger sites, an
 
 **A parent that has forgotten its place is left like a dead one.** Its "no route" used to detach its whole subtree.
 
+**A search listens throughout its sixth hour too.** In seed 170 of the swarm a new unit heard nobody in its first hour, while
+links were still failing, and then took a day. A week of searching still costs under 1% of the battery.
+
 ## Half of all sensors restart
 
 Heard, on four sites whose tree had moved for eight hours:
@@ -76,4 +79,5 @@ scaled reserves made no difference that we could tell from chance.
 
 - A death costs its subtree three rounds, and the orphan may join a branch that is already heavy.
 - Beacons are on the rendezvous frequency in only every second round, so half of all restarts cost a second round.
-- A sensor with no clock and one neighbour can still miss it in its first hour, and then stay lost for days.
+- A sensor with no clock and one neighbour can still miss it in both eager hours, and then stay lost for days.
+- Seed 278 hears 54%. Its frames hold 32 bytes, and the relays of its one branch of 29 run out of messages.

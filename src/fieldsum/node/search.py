@@ -1,8 +1,8 @@
 """Find the time, with no clock.
 
-A sensor listens on the rendezvous frequency: all the time at first, and then so little that a week
-costs under 1% of its battery. It also **solicits** the time, as often as other sensors send their
-scheduled frames. A base always hears that, and so does a sensor that has just ended a search,
+A sensor listens on the rendezvous frequency: all the time for two hours, and else so little that a
+week costs under 1% of its battery. It also **solicits** the time, as often as other sensors send
+their scheduled frames. A base always hears that, and so does a sensor that has just ended a search,
 since its neighbours may still be searching.
 """
 
@@ -15,7 +15,8 @@ from fieldsum.node.neighbours import Neighbours
 from fieldsum.protocol import frames
 from fieldsum.protocol.schedule import EXTRA_BEACONS_US, HOUR_US, LEAD_US, RENDEZVOUS, choice
 
-_EAGER_US: Final = HOUR_US
+_EAGER_HOURS: Final = (0, 5)
+"""It listens throughout these. The trouble that restarted it may have outlasted the first."""
 _PATIENT_PERMILLE: Final = 8
 _SCATTER_US: Final = 1_000_000
 _BURSTS: Final = 32
@@ -39,7 +40,7 @@ class Search:
         mac, self._has_rough_time = self._mac, has_rough_time
         self._has_restarted = self._has_restarted or not has_rough_time
         mac.clear()
-        self.rounds = max(self.rounds, _EAGER_US // mac.schedule.round_us if has_rough_time else 0)
+        self.rounds = max(self.rounds, HOUR_US // mac.schedule.round_us if has_rough_time else 0)
         self.listen()
         mac.set_timer(mac.now_us, SOLICIT)
 
@@ -51,7 +52,7 @@ class Search:
         if self._has_rough_time:
             round_ = (mac.clock.network_us(mac.now_us) + round_us // 2) // round_us
             scan_briefly(mac, round_, round_us * _PATIENT_PERMILLE // 1000)
-        elif self.rounds * round_us > _EAGER_US:
+        elif (self.rounds * round_us - 1) // HOUR_US not in _EAGER_HOURS:
             period_us = round_us // _BURSTS
             half_us = period_us * _PATIENT_PERMILLE // 2000
             first_us = mac.now_us + half_us + choice(mac.node, self.rounds, salts.PHASE, period_us)
