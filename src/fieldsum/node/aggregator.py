@@ -82,7 +82,7 @@ class Aggregator:
             self._deliveries.note_missed(self._unacknowledged)
             if base != self._base >= 0:
                 self._deliveries.refresh()
-            self._parent_scale, self._unacknowledged = feedback.NOTHING, 0
+            self._parent_scale = feedback.NOTHING
         self._parent, self._base, self._peak = parent, base, peak
         limit = _FINE_FROM if self._is_coarse else _COARSE_FROM
         self._is_coarse = 100 * peak > limit * self.fragment_bits
