@@ -35,6 +35,7 @@ The least heap that worked, in kB beyond the code, with 64-bit words, from a coa
 
 Each collection costs charge, so we took the largest threshold. On a later version of the protocol the
 heaviest relay needed 244 kB. **The aim of 128 kB is met only up to about 150 members.**
+[A heavy branch](a-heavy-branch.md#the-heap) has since lowered both the threshold and the need.
 
 A board's words are half as wide, so it should need less. We could not measure how much. One 32-bit
 build, for WASI, crashed on the bundle at every size of heap. The other, for JavaScript, played every
