@@ -52,6 +52,8 @@ deepest of those sites it lost more, 8.5% against 6.3%.
 **The margin has a price where it never rains on the links.** On `storm`, 30 rounds, it gave 12.3 hops against 9.3, a
 heaviest root of 280 against 175, and three times the moves; 97.7% were heard against 98.1%. That run spared links to a
 base, which did not help, and was not kept. A cost of 1.75 hops gave a root of 210, and lost 1.3% in rain against 0.8%.
+Both the price and most of the gain come from the first plan. With the margin only there, `storm` heard 97.1% and rain
+lost 1.1%. With it only in the sensors, `storm` heard 98.6%; rain was not run. The planner has been changed since.
 
 On four sites that were not tuned on, for 60 rounds, all these changes and those to the rest of the node took the loss on
 links from 0.78% to 0.56%, and 1% of batteries from 7.0 to 7.3 years. The first battery stayed at 6.5. On `storm` the loss
