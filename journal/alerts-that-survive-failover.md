@@ -2,7 +2,7 @@
 
 ## What to compare with the limit
 
-`benchmarks/alert_rules.py` replays three seeds of the `drowning` example (500 sensors, 108 rounds), and gives
+`benchmarks/alert_rules.py` (at commit 6e7f6ee) replays three seeds of the `drowning` example (500 sensors, 108 rounds), and gives
 each mean and count nine limits across its true range, with no hysteresis. At commit cbf351c, with the truth
 over the limit in 8,920 rounds:
 

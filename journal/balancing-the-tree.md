@@ -30,11 +30,32 @@ This last choice was made on that one site, and checked on the random ones only 
 
 The plan's heaviest branch on the delta has 162 sensors. Local moves take it to 190 within hours, and at times far
 higher, so the sensors make the plan worse. The first battery is such a relay's: it pays for long messages, NACKs,
-acknowledgements and updates. Sparing it its wards helped a little. A planner that runs at the base all the time, and
-sends orders, is the next thing to try.
+acknowledgements and updates. Sparing it its wards helped a little.
 
 ## Wrong guesses
 
 - **That a root need only look outwards.** One that lost its base would not ask another root, which was its best choice.
 - **That pushing a subtree to earlier slots was harmless.** It cancelled a slot that had already been announced, and
   the parent then listened at the wrong time.
+
+## A second look
+
+We listed the best moves out of overloaded branches, by the true links, and asked why they were not made. Most needed
+earlier slots for a whole subtree, or rested on news that was 10 to 70 rounds old. Each figure below is the mean share
+heard on eight hard sites, in the hours after a lost base or a late start. Rows compare only within a group.
+
+| design | heard |
+| --- | --- |
+| As it was: a subtree makes room for a move, from the leaves inwards | 69% |
+| Heavy subtrees move sooner; and push their children's slots | 69%; 67% |
+| No move by choice that would change a slot. Kept | 72% |
+| Five more extras in [the floor](the-message-budget.md) | 79% |
+| | |
+| No such moves, and three more extras | 76% |
+| and relays in heavy branches watch other branches' beacons. Kept | 77% |
+| and a move's chance is 70%, not 30%, with no rule for light subtrees. Kept | 78% |
+| Narrower gaps between slots; faster invitations | 75%; 75% |
+
+Only the budget is well beyond the noise. The rest were kept because together they gained two points again on the next
+payload, and took three rules out: making room, the light subtrees, and a limit on a branch's load when joining.
+[A manager](a-manager.md) for the present tree was tried too, and lost.

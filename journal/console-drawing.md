@@ -1,7 +1,7 @@
 # Drawing 6,000 sensors in a browser
 
 The map has to follow a time slider, so what counts is the time to show a new round, and the time for a
-frame while it is dragged. `benchmarks/console_drawing.py` measures both on the running demo, and holds the
+frame while it is dragged. `benchmarks/console_drawing.py` (at commit 6e7f6ee) measures both on the running demo, and holds the
 two designs that lost.
 
 Figures are the range of three medians of 60 frames, in milliseconds; 16.7 is 60 frames a second. They come

@@ -3,7 +3,7 @@
 Every answer names its contributors, and three years are 6 million answers. As JSON, one answer about
 600,000 sensors is 4 MB. Ids say nothing of position, so runs of ids are of no use.
 
-`benchmarks/contributors.py`, on random sets (best of five, on a busy machine):
+`benchmarks/contributors.py` (at commit 6e7f6ee), on random sets (best of five, on a busy machine):
 
 | set | JSON | deflated bitmap | deflated gaps | shipped |
 | --- | --- | --- | --- | --- |

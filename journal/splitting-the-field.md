@@ -33,7 +33,7 @@ real sensors over real sockets, one to a host, and `test_replay.py` compares who
 
 ## Through the store's NATS, or straight to the neighbour?
 
-NATS was already there. `python -m benchmarks.border_transport` runs four patches both ways, three
+NATS was already there. `python -m benchmarks.border_transport` (at commit 6e7f6ee) runs four patches both ways, three
 times in turn, uncompiled and on a busy machine. Both sent the same 46,818 frames.
 
 | | seconds a round | CPU-s a round, each host | CPU-s a round, broker |

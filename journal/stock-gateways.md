@@ -7,7 +7,7 @@ Semtech's UDP protocol, so the base now does too ([how to use it](../docs/hardwa
 
 The counter can be read only on an uplink, and each uplink waits up to 10 ms for the forwarder's next
 poll. Sensors take their time from the base, so its error should be well under their guard times.
-`python -m benchmarks.gateway_clock` gives the error in ms, as median and 99th percentile, for a
+`python -m benchmarks.gateway_clock` (at commit 6e7f6ee) gives the error in ms, as median and 99th percentile, for a
 counter that drifts by 2 ppm:
 
 | estimate | 3 uplinks a round | 10 | 60 |

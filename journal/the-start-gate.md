@@ -12,7 +12,7 @@ reproduced it before building anything against it.
 - **A gate among the members.** Every start is treated as a start from an old disk. A member goes in
   only after the other two have committed without it, or after all three have stopped and compared logs.
 
-`python -m benchmarks.store.gates`, one run of each, 20 writes at stake:
+`python -m benchmarks.store.gates` (at commit 6e7f6ee), one run of each, 20 writes at stake:
 
 | history | none | mark | gate |
 | --- | --- | --- | --- |
