@@ -40,7 +40,8 @@ once heavy branches no longer collapsed, and the relays had messages to spare:
 | `rough-8` | 91%; 76%; 5.4 | 91%; 72%; 5.9 |
 | `rough-1`, whose orders had not arrived | 84%; 50%; 4.0 | 84%; 54%; 2.8 |
 
-About a point of the gain is from giving up a silent base after three rounds and not five.
+About a point of the gain is from giving up a silent base after three rounds and not five. It is now four, since
+three would undo the tree of a base that is off for 25 minutes.
 
 ## What it costs
 
@@ -60,6 +61,6 @@ runs. A fresh survey needs neither reports nor orders, and nor does a site with 
 
 ## What is not solved
 
-- Seven or eight rounds pass before the switch, so a site with two bases hears half of its sensors for over an hour.
+- Eight or nine rounds pass before the switch, so a site with two bases hears half of its sensors for over an hour.
 - A deep site with no survey has no tables for its first two days or more. After a second loss there is no table at all.
 - A switch is signed only with the network key, so a stolen sensor can set one off.

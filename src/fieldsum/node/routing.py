@@ -51,7 +51,7 @@ _ASK_FOR_ACK: Final = 2
 _PROBE: Final = 3
 _LEAVE: Final = 6
 _GIVE_UP: Final = 12
-_BASE_ROUNDS: Final = 3
+_BASE_ROUNDS: Final = 4
 """A silent base has so long to come back, before its tree is given up."""
 _MOST_UNHEARD: Final = 4
 """A parent that is there is left only when it has missed so many messages in a row."""
