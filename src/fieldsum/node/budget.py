@@ -31,7 +31,7 @@ _MARGIN_US: Final = 1_000_000
 """For the crystal's error. The floor and the cap hold over an hour that is this much longer."""
 _SCHEDULED_TOKENS: Final = 2
 """The last tokens are for the round's message and the beacon."""
-_SPARE_TOKENS: Final = 10
+_SPARE_TOKENS: Final = 5
 """In the hour after a restart, it may send so many more messages than the floor."""
 _RECOVERING_EXTRAS: Final = 8
 """Its reserves are shares of so many, or it would send no update and recruit no helper."""

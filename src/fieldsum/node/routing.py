@@ -49,11 +49,11 @@ TRANSITIONS: Final = {
 # What to do after so many frames in a row that should have come from the parent, and did not.
 _ASK_FOR_ACK: Final = 2
 _PROBE: Final = 3
-_LEAVE: Final = 6
+_LEAVE: Final = 9
 _GIVE_UP: Final = 12
 _BASE_ROUNDS: Final = 4
 """A silent base has so long to come back, before its tree is given up."""
-_MOST_UNHEARD: Final = 4
+_MOST_UNHEARD: Final = 6
 """A parent that is there is left only when it has missed so many messages in a row."""
 
 HEAVY_LOAD: Final = 8
@@ -105,6 +105,8 @@ class Routing:
         self._link_cost = HOP
         self._unheard = 0
         self._told_peak = 0
+        self._planned_peak = 0
+        self._switched_round = 0
         self._pushed_round = -1
 
     def handle(self, event: int) -> None:
@@ -201,14 +203,14 @@ class Routing:
         self._children.clear()
         self.frequency, self.next_slot = first_frequency(self._mac.node), 0
         self._frequencies = Frequencies(self._mac.settings.frequencies)
-        self.route.peak = 0
+        self._planned_peak, self._switched_round = place.peak, self._mac.round
         for each in self._neighbours.all.values():
             each.is_recruited, each.recruits, each.frequency = False, 0, first_frequency(each.node)
         self.install(place)
         self.note_acknowledged()
         for child in self._children.all:
             child.error_us = STRANGER_GUARD_US
-        self.changed_round = self._mac.round
+        self.changed_round, self._told_peak = self._mac.round, place.peak
         self.choose_helpers()
 
     def adopt(self, parent: Neighbour, asked_slot: int) -> None:
@@ -412,5 +414,6 @@ class Routing:
         route.is_calibrated = route.is_calibrated and theirs.is_calibrated
         route.cost, route.hops = min(NO_ROUTE - HOP, theirs.cost + self._link_cost), theirs.hops + 1
         route.base, route.round = theirs.base, theirs.round
-        route.peak = max(theirs.peak, self.load())
+        is_settling = mac.round < self._switched_round + SETTLING_ROUNDS
+        route.peak = max(theirs.peak, self.load(), self._planned_peak if is_settling else 0)
         route.root = theirs.root if theirs.hops else max(1, hint(mac.node, 0, frames.ROOT_BITS))

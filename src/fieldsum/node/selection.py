@@ -23,7 +23,7 @@ from fieldsum.protocol.schedule import BEACON_ROUNDS, LAST_SLOT, choice, has_bea
 _LEAST_GAIN: Final = 2 * HOP
 _LEAST_GAIN_PERCENT: Final = 8
 """A move must gain both of these, and then some."""
-_MOVE_PERCENT: Final = 70
+_MOVE_PERCENT: Final = 30
 """The chance of a move that would gain the whole of the present cost."""
 _FAILING_PRR: Final = 120
 """On a link this poor, readings are being lost now."""

@@ -34,6 +34,7 @@ _SAFE_LENGTH = 0.72
 _SHORT_M = 100.0
 """A link has margin up to this share of the longer sound links' length, or of so many metres."""
 _SWEEPS = 40
+_MOST_PEAK = 9999
 _HEIRS = 2
 """So many bases share the sensors of a lost one."""
 _CROWDING = 1e9
@@ -75,6 +76,12 @@ class Tree:
             places[sensor] = Place(
                 parent, above.slot, slot, above.hops + 1, above.base, [], [], [], []
             )
+        roots: dict[int, int] = {}
+        for sensor, place in places.items():
+            roots[sensor] = roots.get(place.parent, sensor)
+        loads = Counter(roots.values())
+        for sensor, place in places.items():
+            place.peak = loads[roots[sensor]]
         return places
 
     def roots(self) -> dict[int, list[int]]:
@@ -135,7 +142,9 @@ class Tables:
         is_kept = np.isin(self._home, self._regions[table])
         is_kept[self._site.bases[table]] = False
         tree = plan_tree(self._site, self._links.among(is_kept), self._schedule, self._seed)
-        return tree.places(), tree.roots()
+        places = tree.places()
+        is_bearable = max((each.peak for each in places.values()), default=0) <= _MOST_PEAK
+        return (places, tree.roots()) if is_bearable else ({}, {})
 
 
 def plan_tree(

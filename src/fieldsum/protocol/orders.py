@@ -12,6 +12,7 @@ from fieldsum.protocol.keys import Signer
 from fieldsum.protocol.settings import Place
 
 _BEACON_ROUNDS: Final = 2
+_PEAK_STEP: Final = 48
 _ID_ORDER: Final = 11
 _ROUND_BITS: Final = 6
 _LENGTH_BITS: Final = 6
@@ -49,6 +50,7 @@ def encode_order(version: int, places: dict[int, Place]) -> bytes:
         writer.golomb(table, 1)
         writer.golomb(place.parent, _ID_ORDER)
         writer.fixed((place.parent_slot << 6 | place.hops) << 3 | place.base, 17)
+        writer.golomb(place.peak // _PEAK_STEP, 2)
         writer.golomb(len(place.children), 1)
         for child in place.children:
             writer.golomb(child[0], _ID_ORDER)
@@ -67,6 +69,7 @@ def decode_order(order: bytes) -> dict[int, Place]:
         table, parent = reader.golomb(1), reader.golomb(_ID_ORDER)
         parent_slot, hops, base = reader.fixed(8), reader.fixed(6), reader.fixed(3)
         place = places[table] = Place(parent, parent_slot, 0, hops, base, [], [], [], [])
+        place.peak = reader.golomb(2) * _PEAK_STEP + _PEAK_STEP // 2
         place.children = [(reader.golomb(_ID_ORDER), 0, []) for _ in range(reader.golomb(1))]
     return places
 

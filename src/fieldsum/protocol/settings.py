@@ -91,6 +91,8 @@ class Place:
         self.helpers = helpers
         self.wards = wards
         """Of each sensor that it helps: the id, the slot, its own seat, and the number of seats."""
+        self.peak = 0
+        """In an order: the load of its root."""
         self.frequencies: dict[int, int] = {}
         """By id, for those of these sensors that have left their first frequency."""
 
