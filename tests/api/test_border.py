@@ -10,7 +10,8 @@ import pytest
 from fieldsum.api.routes import questions
 from fieldsum.clock import Clock
 from fieldsum.config import ConfigError
-from fieldsum.engine.live.archive import Progress, save_progress
+from fieldsum.engine.answers.agenda import Mark
+from fieldsum.engine.live.archive import Progress, save_mark, save_progress
 from fieldsum.site.changes import Add, Edit, Version
 from fieldsum.site.diff import Wanted, diff, listing
 from fieldsum.store import StoreUnavailableError
@@ -97,6 +98,15 @@ async def test_a_hole_in_the_history_fails_the_health_check(serve, store):
     await server.service.feed.refresh()
     reply = await server.http.get("http://api/healthz")
     assert (reply.status_code, "hole from round 7" in reply.text) == (503, True)
+
+
+async def test_revisions_that_have_long_been_owed_fail_the_health_check(serve, store):
+    server = await serve()
+    await store.answers.publish(answer(server.service.site, MEAN, NOW_ROUND))
+    await save_mark(store, server.service.site.bases[0], Mark(round=NOW_ROUND - 4))
+    await server.service.feed.refresh()
+    reply = await server.http.get("http://api/healthz")
+    assert (reply.status_code, "revisions have been owed" in reply.text) == (503, True)
 
 
 async def test_a_reading_of_any_age_is_taken(serve, store):

@@ -3,9 +3,13 @@
 import asyncio
 from dataclasses import replace
 from datetime import timedelta
+from itertools import product
 
 import pytest
 
+from fieldsum.engine.answers.selection import TooMuchError
+from fieldsum.engine.area.rounds import Rounds
+from fieldsum.engine.history.sealing import Sealer
 from fieldsum.engine.live import archive, publisher, recorder
 from fieldsum.engine.live.archive import read_progress
 from fieldsum.protocol.backhaul import Delivery, Readings
@@ -14,6 +18,7 @@ from fieldsum.site.changes import MarkBad, Revoke
 from fieldsum.store.streams import DERIVED_STREAMS, STREAMS, replace_stream, stream_config
 from tests.engine.recording import POLL_S, ROUND_S
 from tests.engine.test_worker import live  # noqa: F401
+from tests.store.running import until
 
 LATER_ROUND = 2 * 144 + 20
 PEAK = "SELECT MAX(moisture) FROM sensors LAST 3 ROUNDS"
@@ -113,6 +118,66 @@ async def test_snapshots_that_are_lost_under_a_running_worker_are_made_again(idl
         await replace_stream(idle.store.link, idle.config.store, "rounds")
         await until_sealed(idle)
         assert await heard(idle, 3) == 120
+
+
+async def test_answers_wait_for_no_stalled_snapshot_and_are_revised_when_it_is_saved(
+    idle, monkeypatch
+):
+    may_save, save = asyncio.Event(), archive.save_snapshot
+
+    async def save_later(*arguments):
+        await may_save.wait()
+        await save(*arguments)
+
+    monkeypatch.setattr(archive, "save_snapshot", save_later)
+    monkeypatch.setattr(publisher.Publisher, "_be_patient", lambda _: None)
+    async with idle.worker():
+        await idle.deliver(0)
+        idle.clock.time_s = 1.5 * ROUND_S
+        assert (await idle.answers("all", 0))[0].status == "refused"
+        may_save.set()
+        await until_whole(idle, "all", 0)
+
+
+async def test_a_fresh_area_answers_the_present_without_reading_every_delivery(idle, monkeypatch):
+    now, areas, read = 10 * 144, idle.recording.plan.areas, []
+    for round_ in 0, now - 3 * 144, now - 1, 1, now:  # A base may send old rounds late.
+        await idle.store.deliveries.add(Delivery(area, area, round_) for area in areas)
+    monkeypatch.setattr(Sealer, "seal", lambda *_: asyncio.Future())
+    monkeypatch.setattr(Rounds, "deliver", lambda _, delivery: read.append(delivery.round))
+    idle.clock.time_s = (now + 0.4) * ROUND_S
+    async with idle.worker():
+        await until(lambda: now in read)
+    assert set(read) == {now - 3 * 144, now - 1, now}
+
+
+async def test_a_restart_does_not_undo_a_long_catch_up(idle, monkeypatch):
+    saved, save, areas = [], archive.save_snapshot, idle.recording.plan.areas
+
+    async def stall_once_at_the_last(store, snapshot):
+        saved.append(snapshot.round)
+        is_stalled = snapshot.round == 5 and saved.count(5) <= len(areas)
+        await (asyncio.Future() if is_stalled else save(store, snapshot))
+
+    for round_ in range(6):
+        await idle.deliver(round_)
+    monkeypatch.setattr(archive, "save_snapshot", stall_once_at_the_last)
+    async with idle.worker():
+        while await archive.newest_rounds(idle.store, areas) != dict.fromkeys(areas, 4):
+            await asyncio.sleep(POLL_S)
+        await until(lambda: saved.count(5) == len(areas))
+    before = len(saved)
+    async with idle.worker():
+        for query, round_ in product(idle.recording.queries, range(6)):
+            [answer] = await idle.answers(query.name, round_)
+            assert answer.status != "refused"
+    assert set(saved[before:]) == {5}
+
+
+async def test_a_question_about_too_much_history_is_refused_with_advice(idle):
+    idle.clock.time_s = 10**5 * ROUND_S
+    with pytest.raises(TooMuchError, match="shorter time"):
+        await idle.ask("SELECT MAX(moisture) FROM sensors BETWEEN ROUND 0 AND ROUND 99999")
 
 
 async def test_revisions_that_a_worker_died_owing_are_made_by_the_next(idle, monkeypatch):

@@ -93,7 +93,7 @@ def test_gauges_that_drown_unannounced_never_give_an_ok_no_flood(is_one_patch):
     plot = Plot([FLOODED])
     plot.rest(60)
     gauges = plot.nearest(25) if is_one_patch else plot.rng.choice(SENSORS, 25, replace=False)
-    drown(plot, gauges, 2)
+    drown(plot, gauges, 1 + is_one_patch)
     assert share_held(plot, [MEAN, FLOODED, HIGHEST], 40, lambda: drown(plot, gauges, 1)) == 1
     for query in FLOODED, HIGHEST:
         assert "may be under water" in plot.answer(query).reason
@@ -101,6 +101,14 @@ def test_gauges_that_drown_unannounced_never_give_an_ok_no_flood(is_one_patch):
     plot.rest(1, loss=0)
     plot.play(plot.calm())
     assert plot.answer(FLOODED).status == "ok"
+
+
+def test_one_gauge_that_drowns_unannounced_is_never_missed_by_an_ok_maximum_after_its_first_round():
+    plot = Plot([FLOODED])
+    plot.rest(60)
+    drown(plot, [7], 1)
+    assert share_held(plot, [MEAN, FLOODED, HIGHEST], 12, lambda: drown(plot, [7], 1)) == 1
+    assert [plot.answer(q).status for q in (MEAN, FLOODED, HIGHEST)] == ["ok", "ok", "degraded"]
 
 
 def test_the_worst_case_is_the_same_when_a_round_is_rebuilt_and_time_alone_never_ends_it():
@@ -122,7 +130,7 @@ def test_the_worst_case_is_the_same_when_a_round_is_rebuilt_and_time_alone_never
 
 @pytest.mark.parametrize("change_m", [2.4, -2.4])
 def test_one_gauge_that_falls_silent_while_moving_fast_may_be_anywhere_within_its_reach(change_m):
-    plot = Plot()
+    plot = Plot(channel=replace(LEVEL, drowns_alone=False))
     plot.rest(30)
     for share in np.arange(1, 90).clip(max=6) / 6:
         readings = plot.calm()
@@ -182,14 +190,22 @@ def test_a_site_may_declare_how_far_and_how_fast_the_water_rises():
 
 
 @pytest.mark.parametrize("calm_rounds", [0, 144])
-def test_a_fifth_dying_one_by_one_leaves_means_ok_and_narrow(calm_rounds):
-    plot = Plot()
+def test_a_fifth_dying_one_by_one_leaves_means_narrow_where_none_can_drown_alone(calm_rounds):
+    plot = Plot(channel=replace(LEVEL, drowns_alone=False))
     plot.rest(calm_rounds)
     for dead in range(SENSORS // 5):
         plot.rest(1, np.arange(dead))
     plot.play(plot.calm(), np.arange(SENSORS // 5))
     assert plot.holds(MEAN)[1]
     assert plot.answer(MEAN).region_bound < 0.01
+
+
+def test_a_fifth_drowning_one_by_one_is_not_taken_for_wear():
+    plot = Plot()
+    for dead in range(SENSORS // 5):
+        plot.rest(1, np.arange(dead))
+    drown(plot, np.arange(SENSORS // 5), 1)
+    assert plot.holds(MEAN)[1] and plot.answer(MEAN).status == "degraded"
 
 
 def test_a_steady_loss_of_the_lowest_gauges_is_not_taken_for_wear():
@@ -201,6 +217,17 @@ def test_a_steady_loss_of_the_lowest_gauges_is_not_taken_for_wear():
     assert suspected(plot)[lowest[:-1]].all()
 
 
+def test_a_map_holds_from_the_second_round_after_a_relay_drowns_and_silences_its_branch():
+    plot = Plot()
+    plot.rest(60)
+    branch = plot.nearest(40)
+    for silent_rounds in 1, 2, 3:
+        readings = plot.calm()
+        readings[branch[-1]] = 2.4
+        plot.play(readings, branch)
+        assert silent_rounds == 1 or plot.holds(MAP)[1]
+
+
 def test_a_branch_that_is_lost_for_two_rounds_leaves_the_answers_ok():
     plot = Plot([FLOODED])
     plot.rest(60)
@@ -210,46 +237,13 @@ def test_a_branch_that_is_lost_for_two_rounds_leaves_the_answers_ok():
         assert {plot.answer(query).status for query in (MEAN, MAP, FLOODED)} == {"ok"}
 
 
-def test_a_relay_that_drowns_and_silences_its_branch_does_not_break_a_map():
-    plot = Plot()
-    plot.rest(60)
-    branch = plot.nearest(40)
-    for _ in range(3):
-        readings = plot.calm()
-        readings[branch[-1]] = 2.4
-        plot.play(readings, branch)
-    assert plot.holds(MAP)[1]
-
-
-REGRESSION = pytest.mark.xfail(strict=True, reason="release 0.2.0 met this: see docs/limits.md")
-
-
-@REGRESSION
-def test_scattered_gauges_that_drown_are_within_their_bounds_from_the_second_round():
-    plot = Plot([FLOODED])
-    plot.rest(60)
-    gauges = plot.rng.choice(SENSORS, 25, replace=False)
-    drown(plot, gauges, 1)
-    assert share_held(plot, [MEAN, FLOODED, HIGHEST], 40, lambda: drown(plot, gauges, 1)) == 1
-
-
-@REGRESSION
-def test_a_map_holds_in_the_second_round_after_a_relay_drowns():
-    plot = Plot()
-    plot.rest(60)
-    branch = plot.nearest(40)
-    for _ in range(2):
-        readings = plot.calm()
-        readings[branch[-1]] = 2.4
-        plot.play(readings, branch)
-    assert plot.holds(MAP)[1]
-
-
-@REGRESSION
-def test_a_branch_that_is_lost_for_five_rounds_degrades_nothing():
-    plot = Plot([FLOODED])
-    plot.rest(60)
-    branch = plot.nearest(40)
-    for _ in range(5):
-        plot.play(plot.calm(), branch, 0.02)
-        assert {plot.answer(query).status for query in (MEAN, MAP, FLOODED)} == {"ok"}
+def test_that_branch_is_marked_in_its_third_round_since_a_drowned_polder_delivers_the_same():
+    lost, drowned = plots = Plot([FLOODED]), Plot([FLOODED])
+    for plot, depth_m in zip(plots, (0, 1.4), strict=True):
+        plot.rest(60)
+        branch = plot.nearest(40)
+        for _ in range(3):
+            plot.play(plot.calm() + depth_m * np.isin(np.arange(SENSORS), branch), branch, 0.02)
+    assert lost.deliveries == drowned.deliveries
+    assert drowned.truth(FLOODED) > FLOODED.max_error
+    assert drowned.answer(FLOODED).status == "degraded" and drowned.holds(FLOODED)[1]

@@ -8,12 +8,14 @@ from typing import NamedTuple
 from fieldsum.api.directory import Directory
 from fieldsum.api.feed import Feed
 from fieldsum.engine.history.reader import History
-from fieldsum.engine.live.archive import read_progress
+from fieldsum.engine.live.archive import read_marks, read_progress
 from fieldsum.query.alerts import overdue_round
 from fieldsum.query.model import Answer
 from fieldsum.store import Store
 
 _RECENT_S = 1.0
+_REVISION_ROUNDS = 3
+"""Two for the revision, and one because a publisher may save its mark only once a round."""
 
 
 class Report(NamedTuple):
@@ -62,4 +64,7 @@ class Progress:
         areas = (await read_progress(self._store, self._history.areas())).values()
         if holes := [each.hole for each in areas if each.hole is not None]:
             return f"the history has a hole from round {min(holes)}, which is being filled"
+        marks = (await read_marks(self._store, self._history.areas())).values()
+        if owed := [m.round for m in marks if m.round < self._directory.round - _REVISION_ROUNDS]:
+            return f"revisions have been owed since round {min(owed)}, and are being worked out"
         return ""

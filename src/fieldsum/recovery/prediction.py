@@ -87,8 +87,7 @@ def predict(
     ranks = np.arange(1, min(NEIGHBOURS, len(heard) - 1) + 1)
     distance, near = tree.query(xy[targets], ranks)
     reach = distance[:, len(ranks) // 2]
-    others = KDTree(xy[targets]).query_ball_point(xy[targets], reach, return_length=True) - 1
-    hole, stretch = _hole_sizes(others, len(heard) - len(ranks))
+    hole, stretch = _hole_sizes(_others(xy[targets], reach), len(heard) - len(ranks))
     hidden = heard[_choose_hidden(near, len(heard))]
     partner = KDTree(xy[hidden]).query(xy[hidden], [2])[1].ravel()
 
@@ -108,19 +107,26 @@ def predict(
         left &= ~group
         older = [each for each in anchors if anchor and each <= 2 * anchor - round_ - 1]
         rounds = now, then, readings(older[0]) if older else unread
+        # With no anchor, the sensors of one gap are all guessed from the level of its rim.
+        alike = np.zeros(len(targets))
+        if anchor is None:
+            alike[group] = np.minimum(_others(xy[targets[group]], reach[group]) / SAME_RIM, 1) ** 2
         for size in np.unique(hole[group]).tolist():
             some = group & (hole == size)
             sensors = np.concatenate([hidden[usable], targets[some]])
             neighbours = np.vstack([near_hidden(size)[usable], heard[near[some]]])
             features = _features(sensors, neighbours, *rounds, places[:, 2], cell_steps)
             mean, sigma, scores = _calibrate(features, now[hidden[usable]], cell_steps)
-            # With no anchor, the sensors of one gap are all guessed from the level of its rim.
-            alike = np.minimum(others[some] / SAME_RIM, 1) ** 2 * (anchor is None)
-            correlation = np.maximum(_correlation(scores, usable, partner), alike)
+            correlation = np.maximum(_correlation(scores, usable, partner), alike[some])
             out.mean[targets[some]] = mean
             out.sigma[targets[some]] = np.sqrt(1 - correlation) * sigma
             out.shared[targets[some]] = np.sqrt(correlation + stretch[some] - 1) * sigma
     return out
+
+
+def _others(xy: Floats, reach: Floats) -> Ints:
+    """Count the other places within each one's reach."""
+    return np.asarray(KDTree(xy).query_ball_point(xy, reach, return_length=True) - 1)
 
 
 def _hole_sizes(others: Ints, spare: int) -> tuple[Ints, Floats]:

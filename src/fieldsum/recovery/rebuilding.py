@@ -105,12 +105,12 @@ def rounds_needed(round_: int) -> list[int]:
 
 
 def rebuild(
-    probes: Probes, round_: int, traces: Mapping[int, Trace], is_suspect: Flags, surge: Floats
+    probes: Probes, round_: int, traces: Mapping[int, Trace], suspicion: Floats, surge: Floats
 ) -> Field:
     """Give every probe its record, in steps.
 
     `traces` has this round's, and those of `rounds_needed` that exist. `surge` is the furthest that
-    each reading can have moved since it was last heard.
+    each reading can have moved since it was last heard, and `suspicion` the chance that it has.
     """
 
     @cache
@@ -131,24 +131,24 @@ def rebuild(
     earlier = sorted(traces.keys() - {round_}, reverse=True)
     anchors = [each for each in earlier if is_anchor(each, round_)]
     dither_sigma, dither_bias = _dither_error(probes, low[heard], width[heard])
-    rounding = float(np.mean(dither_sigma**2)) if heard.any() else 0.0
+    rounding = float(np.sqrt(np.mean(dither_sigma**2))) if heard.any() else 0.0
     value, sigma, shared = predict(
         probes.places, probes.fitted & ~heard, round_, anchors, middles, probes.cell_steps
     )
     is_predicted = np.isfinite(value) & (width <= 0)
     # A reading that stays in its cell hides the error of its anchor from the calibration.
-    sigma, shared = np.where(is_predicted, [np.sqrt(sigma**2 + rounding), shared], 0.0)
+    sigma, shared = np.where(is_predicted, [np.fmax(sigma, rounding), shared], 0.0)
     rate, size = fit_jumps([middles(round_ - n) for n in range(JUMP_ROUNDS + 1)], probes.cell_steps)
     jump = size * np.log(max(rate / END_JUMP_RISK, 1))
     spread = np.maximum(END_DEVIATIONS * np.hypot(sigma, shared), jump * is_predicted)
 
     _, last_round, last, moving = traces[round_]
-    last = np.where(last_round >= probes.placed_round, last, np.nan)
+    last, is_suspect = np.where(last_round >= probes.placed_round, last, np.nan), suspicion > 0
     # Its neighbours say little of a reading that was last seen leaving them behind.
     centre = np.where(is_predicted & ~(is_suspect & moving), value.clip(0, probes.steps), last)
     reach = np.where(is_suspect | ~is_predicted, surge + probes.cell_steps, 0)
     furthest = np.where(reach > 0, last, np.nan)
-    bias = reach + np.nan_to_num(np.abs(centre - furthest))
+    bias = (reach + np.nan_to_num(np.abs(centre - furthest))) * np.where(is_predicted, suspicion, 1)
     # Only whole steps can be read, so the ends are the nearest of those.
     lower = np.fmax(np.round(np.fmin(centre, furthest) - reach - spread), 0)
     upper = np.fmin(np.round(np.fmax(centre, furthest) + reach + spread), probes.steps)

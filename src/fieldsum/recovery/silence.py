@@ -1,107 +1,65 @@
 """Finds the silent sensors that may be under water, or otherwise far from their prediction.
 
-No reading can show that a silent sensor has drowned while its neighbours are dry, so those whose
-silence is informative get the worst case (Manski, 2003). The rest are taken to be missing at
-random.
+No reading can show that a silent sensor has drowned while its neighbours are dry: its deliveries
+are those of a flat battery. So a silence that water may have caused gets the worst case (Manski,
+2003), and the rest are taken to be missing at random.
 
 Each test looks only at when the sensors that are still silent fell so, and how they then behaved.
 So nothing is remembered, and time alone clears no suspicion. See journal/who-is-a-suspect.md.
 """
 
-from collections.abc import Sequence
-
 import numpy as np
-from scipy.sparse import coo_array
-from scipy.sparse.csgraph import connected_components
 from scipy.spatial import KDTree
-from scipy.special import ndtr, pdtrc
+from scipy.special import pdtrc
 
 from fieldsum.recovery.arrays import Flags, Floats, Ints
 
-MOVING_ROUNDS, LEAST_ROUNDS = 2, 3
-"""How long a silence must last to count. A shorter one is usually a lost frame, and the fourth
-promise allows two rounds."""
-PATCH_NEIGHBOURS = 5
-"""A patch has a sensor that fell silent with so many of its nearest neighbours, and no
-exception."""
+LEAST_ROUNDS, PATCH_ROUNDS = 2, 3
+"""How long a silence must last to count. One round is usually a lost frame, and the fourth
+promise allows two."""
+PATCH_NEIGHBOURS, RIM_NEIGHBOURS = 5, 32
+"""A patch has a sensor that fell silent with all its nearest neighbours, and a wider rim."""
 COHORT_ROUNDS = 6
 """Sensors that fell silent within so many rounds of each other did so together."""
-REPAIR_ROUNDS, BRANCH_NEIGHBOURS = 8, 32
-"""Until the network has had time to route round a relay, the branch behind it counts as one."""
-WEAR_COHORTS = 4
-"""The usual rate of deaths is the median over so many cohorts before, or after."""
-LEAST_USUAL_SHARE = 0.0005
-"""Of the probes, in one cohort: half a per cent a day, which is fast for wear."""
-FALSE_ALARM = 1e-3
-"""For each test, if sensors fall silent at random and at the usual rate."""
+REPAIR_ROUNDS, BRANCH_CAUSES, FALSE_BRANCH = 8, 2, 0.05
+"""Until the network has had time to route round a relay, neighbours that fell silent in one round
+are taken for its branch, and only so many of them for drowned."""
+DEATH_ROUNDS = 24
+"""The rate of deaths is that of the silences which have outlasted repair by up to so long."""
 
 
-def suspects(
-    places: Floats, age: Ints, was_moving: Flags, has_probe: Flags, earlier: Sequence[Ints]
-) -> Flags:
-    """Flag the probes that fell silent while moving fast, in a patch, in a burst or on low ground.
+def suspicion(places: Floats, age: Ints, was_moving: Flags, drowns_alone: bool) -> Floats:
+    """Give each sensor its chance of being in the worst case: 0, 1, or its share in a branch.
 
-    `places` has columns x, y and elevation. `age` is the rounds since each sensor was last heard,
-    or -1 if it never was, and `earlier` has the same for some rounds of the last day.
+    `age` is the rounds since each sensor was last heard, or -1 if it never was.
     """
-    is_suspect = was_moving & (age >= MOVING_ROUNDS)
+    chance = np.zeros(len(age))
     if len(silent := np.flatnonzero(age >= LEAST_ROUNDS)):
-        ranks = range(1, min(BRANCH_NEIGHBOURS, len(age)) + 1)
+        ranks = range(1, min(RIM_NEIGHBOURS, len(age)) + 1)
         near = KDTree(places[:, :2]).query(places[silent, :2], ranks)[1]
-        is_suspect[_in_patches(age, silent, near)] = True
-        weight = _weights(age, silent, near, has_probe)
-        usual = max(LEAST_USUAL_SHARE * has_probe.sum(), 0.1)
-        ages = [each[has_probe & (each >= LEAST_ROUNDS)] for each in earlier]
-        is_suspect[silent] |= _in_bursts(age[silent], weight, ages, usual)
-        if _lie_low(places[has_probe, 2], age[has_probe] >= REPAIR_ROUNDS):
-            is_suspect[silent] = True
-    return np.asarray(is_suspect & has_probe)
+        if drowns_alone:
+            chance[silent] = np.minimum(BRANCH_CAUSES / _branch_sizes(age, silent, near), 1)
+            deaths = np.count_nonzero((age >= REPAIR_ROUNDS) & (age < REPAIR_ROUNDS + DEATH_ROUNDS))
+            chance[age == 1] = min(deaths / DEATH_ROUNDS / max(np.count_nonzero(age == 1), 1), 1)
+        chance[silent[was_moving[silent] | _is_in_patch(age, silent, near)]] = 1
+    return chance
 
 
-def _in_patches(age: Ints, silent: Ints, near: Ints) -> Ints:
-    """Return those of the `silent` that are in the core of a patch, or on its rim."""
-    is_with = (age[near] >= LEAST_ROUNDS) & (np.abs(age[near] - age[silent, None]) <= COHORT_ROUNDS)
+def _is_in_patch(age: Ints, silent: Ints, near: Ints) -> Flags:
+    """Test whether each of the `silent` is in the core of a patch, or on its rim."""
+    is_with = (age[near] >= PATCH_ROUNDS) & (np.abs(age[near] - age[silent, None]) <= COHORT_ROUNDS)
     is_core = np.zeros(len(age), bool)
     is_core[silent] = is_with[:, : PATCH_NEIGHBOURS + 1].all(axis=1)
-    return np.asarray(silent[(is_with & is_core[near]).any(axis=1)])
+    return np.asarray(is_with[:, 0] & (is_with & is_core[near]).any(axis=1))
 
 
-def _weights(age: Ints, silent: Ints, near: Ints, has_probe: Flags) -> Floats:
-    """Weigh the `silent` probes so that a branch which may yet be repaired counts as one."""
-    rows, ranks = np.nonzero((age[near] == age[silent, None]) & (age[near] < REPAIR_ROUNDS))
-    links = np.ones(len(rows)), (rows, np.searchsorted(silent, near[rows, ranks]))
-    branch = connected_components(coo_array(links, (len(silent),) * 2), directed=False)[1]
-    return np.asarray(has_probe[silent] / np.bincount(branch, has_probe[silent])[branch].clip(1))
+def _branch_sizes(age: Ints, silent: Ints, near: Ints) -> Ints:
+    """Count, for each of the `silent`, the sensors of its branch, which may be itself alone.
 
-
-def _in_bursts(ages: Ints, weight: Floats, earlier: Sequence[Ints], least: float) -> Flags:
-    """Test whether each silence has more in its cohort than a Poisson count would give.
-
-    Its mean is what cohorts of that age have usually held, or what those beside this one hold.
+    A branch is those that fell silent in one round, and lie closer together than a Poisson scatter.
     """
-    order = np.argsort(ages)
-    ordered, running = ages[order], np.append(0, np.cumsum(weight[order]))
-
-    def span(among: Ints, around: Ints) -> tuple[Ints, Ints]:
-        first = np.searchsorted(among, around - COHORT_ROUNDS)
-        return first, np.searchsorted(among, around + COHORT_ROUNDS, "right")
-
-    def cohort(around: Ints) -> Floats:
-        first, last = span(ordered, around)
-        return np.asarray(running[last] - running[first])
-
-    steps = (2 * COHORT_ROUNDS + 1) * np.arange(1, WEAR_COHORTS + 1)[:, None]
-    before = [np.subtract(*span(np.sort(each), ages)[::-1]) for each in earlier]
-    rivals = cohort(ages + steps), cohort(ages - steps), before or [0 * ages]
-    usual = np.max([np.median(each, axis=0) for each in rivals], axis=0).clip(least)
-    return np.asarray(pdtrc(np.floor(cohort(ages) + 1e-9).clip(1) - 1, usual) < FALSE_ALARM)
-
-
-def _lie_low(elevation: Floats, is_silent: Flags) -> bool:
-    """Test whether the silent stand lower than a random choice would: Wilcoxon's rank-sum test."""
-    if not (silent := int(is_silent.sum())):
-        return False
-    ordered = np.sort(elevation)
-    sides = (np.searchsorted(ordered, elevation[is_silent], side) for side in ("left", "right"))
-    rank = np.mean(list(sides)) / len(ordered)
-    return bool(ndtr((rank - 0.5) * np.sqrt(12 * silent)) < FALSE_ALARM)
+    own, others = age[silent], near[:, 1:]
+    scattered = others.shape[1] * (np.bincount(own)[own] - 1) / len(age)
+    beside = (age[others] == own[:, None]).sum(axis=1)
+    is_branch = (own < REPAIR_ROUNDS) & (pdtrc(beside - 1, scattered) < FALSE_BRANCH)
+    return np.where(is_branch, np.bincount(own, is_branch)[own], 1)

@@ -1,5 +1,6 @@
 """A site in memory."""
 
+import re
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 from datetime import datetime
@@ -18,6 +19,7 @@ Attribute = NDArray[np.float64] | NDArray[np.str_]
 
 LINK_COLUMN, EXTERNAL_LINK = "link", "external"
 EXACT_COLUMN = "exact"
+_LENGTH = re.compile(r"([cm]?m|(centi|milli)?met(re|er)s?|ft|feet|in|inch(es)?)\b", re.IGNORECASE)
 
 
 class SiteError(FieldsumError):
@@ -41,8 +43,12 @@ class Channel:
     it is given, 50 tolerances or a tenth of the range, whichever is more."""
     surge_s: float = 0.0
     """The least time that the whole surge takes. By default it can come between two rounds."""
+    drowns_alone: bool | None = None
+    """Water can rise at one sensor and kill it, unseen by the rest. By default, true of lengths."""
 
     def __post_init__(self) -> None:
+        if self.drowns_alone is None:
+            object.__setattr__(self, "drowns_alone", bool(_LENGTH.match(self.unit)))
         if not self.tolerance:
             object.__setattr__(self, "tolerance", round(4 * self.step, 12))
         if not self.surge:

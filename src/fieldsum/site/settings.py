@@ -12,6 +12,7 @@ from fieldsum.site.model import Channel, Radio, Site, SiteError
 from fieldsum.units import HOUR_S
 
 _CHANNEL_KEYS = ("unit", "min", "max", "step", "tolerance", "surge", "surge_s", "sample_mC")
+_CHANNEL_KEYS += ("drowns_alone",)
 _RADIO_KEYS = (
     "max_frame_bytes",
     "frame_s",
@@ -172,4 +173,7 @@ def _channel(name: str, keys: _Keys) -> Channel:
     tolerance = keys.above("tolerance") if "tolerance" in keys.values else 0.0
     surge = keys.above("surge") if "surge" in keys.values else 0.0
     surge_s = keys.number("surge_s", least=0) if "surge_s" in keys.values else 0.0
-    return Channel(name, keys.text("unit"), low, high, step, sample_mc, tolerance, surge, surge_s)
+    if not isinstance(alone := keys.values.get("drowns_alone"), bool | None):
+        raise keys.error("drowns_alone", f"must be true or false, not {alone!r}")
+    unit = keys.text("unit")
+    return Channel(name, unit, low, high, step, sample_mc, tolerance, surge, surge_s, alone)

@@ -28,6 +28,8 @@ class Mark(NamedTuple):
     snapshots: int = 0
     days: int = 0
     site_version: int = 1
+    round: int = 0
+    """In which they were read so far. An old mark shows that revisions are overdue."""
 
 
 class Doubt(NamedTuple):

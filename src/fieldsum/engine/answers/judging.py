@@ -48,7 +48,7 @@ def causes(falls_short: bool, disputed: int, suspects: int, readings: Readings) 
     """Say what lies behind a shortfall. A contradiction is one in itself."""
     said = [f"two sources contradict each other about {disputed} of its readings"] * bool(disputed)
     if falls_short and suspects:
-        said.append(f"{suspects} fell silent together or while moving fast, and may be under water")
+        said.append(f"{suspects} have fallen silent, and may be under water")
     if falls_short and readings.solved < readings.areas:
         solved = f"{readings.solved} of the region's {readings.areas}"
         said.append(f"the engine had solved only {solved} areas")

@@ -28,14 +28,12 @@ from fieldsum.recovery.rebuilding import (
     rebuild,
     rounds_needed,
 )
-from fieldsum.recovery.silence import COHORT_ROUNDS, suspects
+from fieldsum.recovery.silence import suspicion
 from fieldsum.site import Channel
 from fieldsum.site.history import SiteHistory
 
 _DIGITS = 1
 """Of a step, in a record."""
-_USUAL_ROUNDS = range(2 * COHORT_ROUNDS + 1, 200)
-"""The ages of the rounds that show how many sensors are usually silent."""
 
 
 class AreaModel:
@@ -132,10 +130,9 @@ class AreaModel:
         age = now._replace(last_round=np.where(probes.fitted, now.last_round, last_heard)).ages(
             round_
         )
-        usual = [traces[each].ages(each) for each in rounds if round_ - each in _USUAL_ROUNDS]
-        is_suspect = suspects(probes.places, age, now.was_moving, probes.trusted, usual)
+        chance = suspicion(probes.places, age, now.was_moving, bool(channel.drowns_alone))
         surge = channel.surge_within(np.where(age < 0, np.inf, age * site.round_s)) / channel.step
-        field = rebuild(probes, round_, traces, is_suspect, surge)
+        field = rebuild(probes, round_, traces, chance * probes.trusted, surge)
         points = {name: getattr(field, name) for name in ("value", "lower", "upper", "last")}
         sizes = {name: getattr(field, name) for name in ("sigma", "shared", "bias")}
         # Digits that mean nothing would double the size of the history.

@@ -4,6 +4,7 @@ import json
 from collections.abc import Iterable
 from typing import NamedTuple
 
+from fieldsum.engine.answers.agenda import Mark
 from fieldsum.engine.snapshot import Snapshot
 from fieldsum.store import Store
 from fieldsum.store.streams import ROUNDS_A_SUBJECT
@@ -38,6 +39,15 @@ async def read_progress(store: Store, areas: Iterable[int]) -> dict[int, Progres
     """An area that has closed no round is left out."""
     entries = await store.health.get_many([str(area) for area in areas])
     return {int(area): Progress(*json.loads(entry.value)) for area, entry in entries.items()}
+
+
+async def save_mark(store: Store, area: int, mark: Mark) -> None:
+    await store.marks.put(str(area), json.dumps(mark).encode())
+
+
+async def read_marks(store: Store, areas: Iterable[int]) -> dict[int, Mark]:
+    entries = await store.marks.get_many([str(area) for area in areas])
+    return {int(area): Mark(*json.loads(entry.value)) for area, entry in entries.items()}
 
 
 async def newest_rounds(store: Store, areas: Iterable[int]) -> dict[int, int]:

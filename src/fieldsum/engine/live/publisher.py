@@ -8,7 +8,6 @@ The store has the last word on what is published, so two publishers of one query
 """
 
 import asyncio
-import json
 import time
 import zlib
 from collections import defaultdict
@@ -26,7 +25,7 @@ from fieldsum.engine.answers import judging
 from fieldsum.engine.answers.agenda import Agenda, Doubt, Mark, revision
 from fieldsum.engine.answers.plain import region_of
 from fieldsum.engine.history.reader import History
-from fieldsum.engine.live.archive import newest_rounds
+from fieldsum.engine.live.archive import newest_rounds, read_marks, save_mark
 from fieldsum.engine.live.recorder import PATIENCE_S, grace_s
 from fieldsum.errors import FieldsumError
 from fieldsum.query.language import plan_for
@@ -72,7 +71,7 @@ class Publisher:
         self._store, self._clock, self._history = store, clock, history
         site = store.site.known.installed
         self._site, self._round_s = site, site.round_s
-        self._mine = [str(area) for area in site.bases if area in areas]
+        self._mine = [area for area in site.bases if area in areas]
         self._agenda, self._grace_s = Agenda(site.round_s, 0.0), grace_s(clock, site.round_s)
         self._queries: dict[str, Query] = {}
         self._regions: dict[str, tuple[Site, list[int]]] = {}
@@ -85,26 +84,24 @@ class Publisher:
 
     async def run(self) -> None:
         """Until it is cancelled."""
-        store = self._store
-        marks, self._agenda.closed, layers, barrier, queries, _ = await asyncio.gather(
-            store.marks.get_many(self._mine),
+        store, agenda = self._store, self._agenda
+        marks, agenda.closed, layers, barrier, queries, _ = await asyncio.gather(
+            read_marks(store, self._mine),
             newest_rounds(store, self._history.areas()),
             store.site.layers(),
             store.fields.barrier(),
             store.queries.all(),
             store.history.catch_up(),
         )
-        each = [json.loads(marks[key].value) if key in marks else Mark() for key in self._mine]
-        saved = self._agenda.read = Mark(*map(min, zip(*each, strict=True)))
+        each = [marks.get(area, Mark(round=self._now_round())) for area in self._mine]
+        saved = agenda.read = Mark(*map(min, zip(*each, strict=True)))
         if saved.snapshots > barrier:  # The store has been restored from a backup.
-            self._agenda.read = saved._replace(snapshots=0)
+            agenda.read = saved._replace(snapshots=0)
         self._places, saved_s = places_of(layers), time.monotonic()
         self._take_queries(queries)
         self._be_patient()
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(
-                self._history.follow(self._agenda.read.snapshots, self._note_snapshot)
-            )
+            tasks.create_task(self._history.follow(agenda.read.snapshots, self._note_snapshot))
             tasks.create_task(self._follow_days())
             tasks.create_task(self._follow_queries())
             while True:
@@ -114,16 +111,18 @@ class Publisher:
                     if self._may_begin(lane):
                         self._busy[lane] = time.monotonic()
                         tasks.create_task(self._work_in(lane, job))
-                if time.monotonic() > saved_s + _MARK_S:
-                    saved_s, mark = (
-                        time.monotonic(),
-                        self._agenda.dealt_with(self._in_hand.values()),
-                    )
+                if agenda.read.snapshots >= barrier:
+                    barrier, agenda.read = 0, agenda.read._replace(round=self._now_round())
+                if time.monotonic() > saved_s + min(_MARK_S, self._round_s / self._clock.speed):
+                    saved_s, mark = time.monotonic(), agenda.dealt_with(self._in_hand.values())
                     if mark != saved:
                         tasks.create_task(self._save_mark(saved := mark))
                 with suppress(TimeoutError):
                     async with asyncio.timeout(_LOOK_AGAIN_S):
                         await self._woken.wait()
+
+    def _now_round(self) -> int:
+        return int(self._clock.now_s() // self._round_s)
 
     def _be_patient(self) -> None:
         """Give the areas time to solve what they missed, before any is given up on."""
@@ -132,12 +131,12 @@ class Publisher:
 
     async def _save_mark(self, mark: Mark) -> None:
         with suppress(StoreUnavailableError):
-            for key in self._mine:
-                await self._store.marks.put(key, json.dumps(mark).encode())
+            for area in self._mine:
+                await save_mark(self._store, area, mark)
 
     def _take_queries(self, queries: Sequence[Query]) -> None:
         for query in queries:
-            if str(home_of(query, self._site)) in self._mine:
+            if home_of(query, self._site) in self._mine:
                 self._queries[query.name] = query
         self._woken.set()
 
@@ -204,6 +203,7 @@ class Publisher:
         """Find the work that can be done now, by lane: first answers, and then revisions."""
         agenda, now_s, unread = self._agenda, self._clock.now_s(), list[Query]()
         lanes: dict[_Lane, list[tuple[Query, int]]] = defaultdict(list)
+        may_revise_table = self._may_begin(_LEARNING._replace(is_revision=True))
         for query in self._queries.values():
             if query.name not in agenda.answered:
                 unread.append(query)
@@ -213,8 +213,9 @@ class Publisher:
                 ready_s = agenda.ready_s(round_, self._areas_of(query, round_))
                 if ready_s == round_ * self._round_s or ready_s + self._grace_s <= now_s:
                     lanes[_Lane(table, False)].append((query, round_))
-            for round_ in agenda.stale(query)[: 1 if table else _ROUNDS_AT_ONCE]:
-                lanes[_Lane(table, True)].append((query, round_))
+            if agenda.doubted[query.name] and (may_revise_table or not table):
+                for round_ in agenda.stale(query)[: 1 if table else _ROUNDS_AT_ONCE]:
+                    lanes[_Lane(table, True)].append((query, round_))
         if unread:
             unread.sort(key=lambda query: -(query.until_round or 2**62))
             yield _LEARNING, partial(self._learn_latest, unread[:_READS_AT_ONCE])

@@ -197,18 +197,24 @@ def _chances_over(over: Term, lead: Term, noise: Noise) -> tuple[str, str, str]:
     size = f"sqrt(pow({noise.sigma}, 2) + pow({noise.shared}, 2))"
     shift = f"({SHAPE_DEVIATIONS} * {size} + {SHARED_DEVIATIONS} * {noise.shared})"
 
-    def chance(mean: str, end: str) -> str:
+    def chance(mean: str, end: str, limit: str = "{}") -> str:
         logistic = f"(1 + tanh(({mean}) / ({2 * _LOGISTIC_SCALE} * {size} + {SLACK}))) / 2"
+        logistic = limit.format(logistic)
         doubt = (
             f"WHEN heard OR {over.low} THEN ({end} IS TRUE)::INT WHEN {over.high} THEN {logistic}"
         )
         return f"(coalesce({noise.present}, 0) * CASE {doubt} ELSE 0 END)"
 
-    means = f"{noise.floor} - {shift}", lead.mid, f"{noise.ceiling} + {shift}"
-    least, likely, most = map(
-        chance, means, (over.low, f"coalesce({over.mid}, {over.low})", over.high)
+    def at_end(firm: str, end: str) -> str:
+        """A bias may also be a small chance of lying at the end, as for one of a lost branch."""
+        return f"({firm} - {lead.mid}) / nullif({end} - {lead.mid}, 0)"
+
+    below, above = at_end(noise.floor, lead.low), at_end(noise.ceiling, lead.high)
+    return (
+        chance(f"{noise.floor} - {shift}", over.low, f"least({{}}, 1 - {below})"),
+        chance(lead.mid, f"coalesce({over.mid}, {over.low})"),
+        chance(f"{noise.ceiling} + {shift}", over.high, f"greatest({{}}, {above})"),
     )
-    return least, likely, most
 
 
 def all_of(conditions: list[Term]) -> Term:
