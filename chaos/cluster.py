@@ -4,12 +4,15 @@ import asyncio
 import hmac
 import json
 import os
+import re
 import signal
 import socket
 import sys
 import tomllib
-from collections.abc import AsyncIterator, Awaitable, Callable
+from ast import literal_eval
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from contextlib import AbstractAsyncContextManager, asynccontextmanager, closing, suppress
+from datetime import datetime
 from pathlib import Path
 
 import httpx
@@ -23,6 +26,7 @@ from chaos.wires import Cut, Wires
 _FIELDSUM = [sys.executable, "-m", "fieldsum"]
 _POLL_S = 0.2
 _PROBE_S = 2
+_CLOSED = re.compile(r"^(\S+ \S+) .* readings_by_channel=({.*}) round=(\d+)$", re.MULTILINE)
 
 
 class ChaosError(Exception):
@@ -98,6 +102,16 @@ class Cluster:
         site = json.loads((self.data / config["site"] / "site.json").read_text())
         round_zero_s = clock["start_unix_s"] - clock["start_s"] / clock["speed"]
         return Timeline(round_zero_s, site["round_s"] / clock["speed"])
+
+    def field_rounds(self) -> list[int]:
+        """The round that each field host is playing."""
+        return [int((self.data / host / "round").read_text()) for host in self._hosts]
+
+    def journalled(self, channels: int) -> Iterator[tuple[float, int, list[int]]]:
+        for base in self.roles["base"]:
+            for at, counts, round_ in _CLOSED.findall((self.data / f"logs/{base}.log").read_text()):
+                each = [literal_eval(counts).get(number, 0) for number in range(channels)]
+                yield datetime.fromisoformat(at).timestamp(), int(round_), each
 
     def kill(self, role: str) -> None:
         self._signal(role, signal.SIGKILL)

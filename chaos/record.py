@@ -72,6 +72,8 @@ class Fault:
     settled_s: float = 0.0
     """When every role was back at work, or the wait for that was given up."""
     settled: bool = False
+    rounds: tuple[int, int] = (0, -1)
+    """The first and last that it struck. A simulated field that lags is behind the wall clock."""
     no_quorum: list[tuple[float, float]] = field(default_factory=list)
     surprises: list[str] = field(default_factory=list)
     """Whatever did not go as the documents say."""
@@ -88,6 +90,8 @@ class Timeline:
     round_s: float
     last_round: int = 0
     """Every round up to this one was given time to be answered."""
+    journalled: list[tuple[float, int, list[int]]] = field(default_factory=list)
+    """From the bases' logs: when one closed which round, with how many readings of each channel."""
 
     def start_of(self, round_: int) -> float:
         return self.round_zero_s + round_ * self.round_s

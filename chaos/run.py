@@ -66,6 +66,7 @@ async def run(trial: Trial, folder: Path, say: Callable[[str], None]) -> None:
             stage = Scene(cluster, Random(), [], 0, admin, office.truth)
             await _do_harm(trial, stage, recorder, say)
             timeline.last_round = timeline.round_at(time.time())
+            timeline.journalled += cluster.journalled(len(office.truth.readings))
             recorder.write(timeline)
             last_round = timeline.last_round + _ROUNDS_OF_GRACE
             await _until_answered(auditor, office.truth, last_round, trial.patience_s)
@@ -112,10 +113,14 @@ async def _carry_out(step: Step, stage: Scene, patience_s: float) -> Fault:
     scene = Scene(cluster, chance, victims, step.down_s, stage.admin, stage.truth)
     named = victims[:1] if step.single else victims
     fault = Fault(step.drill.__name__, named, step.single, step.deafens, start_s=time.time())
+    first = min(cluster.field_rounds())
     await step.drill(scene)
     fault.mended_s, fault.no_quorum, fault.surprises = time.time(), scene.no_quorum, scene.surprises
     fault.settled = await until(cluster.is_whole, patience_s)
     fault.settled_s = time.time()
+    # A host that is started again begins with the wall clock's round.
+    restarts = [cluster.timeline().round_at(fault.settled_s)] * (step.kind == "field")
+    fault.rounds = first, max(cluster.field_rounds() + restarts)
     return fault
 
 

@@ -1,6 +1,6 @@
 """The service fails clearly, and not for long."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
 from itertools import zip_longest
@@ -93,25 +93,34 @@ def answers_come_within_two_rounds(evidence: Evidence) -> Iterator[str]:
 
 
 def delayed_readings_are_not_lost(evidence: Evidence) -> Iterator[str]:
-    """While every radio works, a round's last revision hears about as many as before the fault."""
+    """A round's last revision has what the bases journalled, unless one has since lost its disk.
+
+    And while every radio works, it hears about as many as before the fault.
+    """
     timeline, faults = evidence.timeline, evidence.record.faults
     means = [q for q in evidence.queries.values() if q["aggregate"] == "mean"]
-    widest = max(means, key=lambda query: query["members"], default={"name": None})["name"]
-    heard = {r.round: a["contributors"] for r, a in evidence.published.items() if r.query == widest}
-    deaf = {
-        round_
-        for fault in faults
-        if fault.deafens
-        for round_ in range(
-            timeline.round_at(fault.start_s),
-            timeline.round_at(fault.settled_s) + _ROUNDS_TO_REGROUP + 1,
-        )
-    }
+    if not (widest := max(means, key=lambda query: query["members"], default=None)):
+        return
+    answers = {r.round: a for r, a in evidence.published.items() if r.query == widest["name"]}
+    heard = defaultdict(int, {round_: answer["contributors"] for round_, answer in answers.items()})
+    wipes = [f for f in faults if f.deafens and f.drill.endswith("_disk")]
+    channel, owed = list(evidence.truth.readings).index(widest["channel"]), Counter[int]()
+    for at_s, round_, readings in timeline.journalled:
+        if not any(f.start_s - timeline.round_s <= at_s <= f.mended_s for f in wipes):
+            owed[round_] += readings[channel]
+    for round_, count in owed.items():
+        # Each change of the site takes at most one probe out of service.
+        if heard[round_] < count - (answers.get(round_, {}).get("site_version", 1) - 1):
+            yield f"round {round_} heard {heard[round_]} sensors, and the bases journalled {count}"
+    if not owed:
+        yield "the bases' logs could not be read"
+    spans = [fault.rounds for fault in faults if fault.deafens]
+    deaf = {r for first, last in spans for r in range(first, last + _ROUNDS_TO_REGROUP + 1)}
     for fault in faults:
-        first, last = timeline.round_at(fault.start_s), timeline.round_at(fault.settled_s)
-        before = heard.get(first - 1, 0)
+        first, last = fault.rounds
+        before = heard[first - 1]
         for round_ in sorted(set(range(first, last + 1)) - deaf):
-            if (now := heard.get(round_, 0)) < _KEPT_SHARE * before:
+            if (now := heard[round_]) < _KEPT_SHARE * before:
                 yield f"round {round_} heard {now} sensors, and {before} before the {fault}"
 
 

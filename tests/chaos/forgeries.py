@@ -247,9 +247,15 @@ def answer_late(evidence):
 def lose_the_readings_of_a_round(evidence):
     fault = evidence.record.faults[0]
     evidence.record.faults = [fault]
-    struck = evidence.timeline.round_at(fault.start_s)
+    evidence.timeline.journalled, struck = [(0, 0, [0, 0])], fault.rounds[0]
     for revision, answer in evidence.published.items():
         answer["contributors"] = 100 if revision.round < struck else 0
+
+
+@trips(service.delayed_readings_are_not_lost)
+def lose_a_few_readings_that_a_base_journalled(evidence):
+    for answer in evidence.published.values():
+        answer["contributors"] -= 5
 
 
 @trips(queries.acknowledged_queries_survive)

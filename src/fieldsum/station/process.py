@@ -5,6 +5,7 @@ and leave it once the store confirms them, be that a day later.
 """
 
 import asyncio
+from collections import defaultdict
 from contextlib import aclosing, closing, suppress
 from functools import partial
 from typing import Any, cast
@@ -15,6 +16,7 @@ from fieldsum.config import Config
 from fieldsum.errors import FieldsumError
 from fieldsum.formats import FormatError
 from fieldsum.planner.provisioning import BaseSetup
+from fieldsum.planner.quantiser import WIDEST_SHARE
 from fieldsum.protocol.backhaul import Delivery
 from fieldsum.protocol.modem import Modem, ModemError, modem_key
 from fieldsum.site.folder import decode_site
@@ -65,6 +67,8 @@ class RadioSide(asyncio.DatagramProtocol):
         self._setup, self.journal, self._key = setup, journal, key
         self.round_closed = asyncio.Event()
         self._station: Station | None = None
+        self._heard: dict[int, dict[int, set[int]]] = defaultdict(lambda: defaultdict(set))
+        """By round and channel: whose readings are in the journal, for the log."""
         self._modem = Modem(self.make_station, key)
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
@@ -93,8 +97,16 @@ class RadioSide(asyncio.DatagramProtocol):
 
     def _deliver(self, delivery: Delivery) -> None:
         self.journal.add(delivery)
+        for channel, *columns, _ in delivery.readings:
+            widest = WIDEST_SHARE * self._setup.settings.grids[channel].steps
+            narrow = (id_ for id_, low, high in zip(*columns, strict=True) if high - low <= widest)
+            self._heard[delivery.round][channel].update(narrow)
         if delivery.closes_round:
             self.round_closed.set()
+            if heard := {n: len(ids) for n, ids in self._heard[delivery.round].items()}:
+                with suppress(OSError):
+                    log.info("round closed", round=delivery.round, readings_by_channel=heard)
+            self._heard.clear()
 
 
 async def _run_backhaul(config: Config, base: int, radio: RadioSide, known: Installation) -> None:
