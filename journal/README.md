@@ -29,7 +29,7 @@ and are not in this repository. `fieldsum example` writes worlds of our own in t
 - [Refreshing a branch](refreshing-a-branch.md): sending whole values again without choking the path, and overload.
 - [Choosing the quantiser's cell](choosing-the-cell.md): twice the tolerance, and cut where counts need it.
 - [Bounding the unheard](bounding-the-unheard.md): one calibrated prediction and one worst case, against five rivals.
-- [Who is a suspect](who-is-a-suspect.md): four tests with no memory, and what they cost in useful answers.
+- [Who is a suspect](who-is-a-suspect.md): a dead gauge may be a drowned one, and what that costs in useful answers.
 - [What the literature offers on sparse projections and recovery](what-the-literature-offers.md): nine lines of work, and what became of each here.
 
 ## The engine
