@@ -89,16 +89,17 @@ class Deliveries:
         return await self._log.barrier()
 
     async def between(
-        self, area: int, first: int, last: int, now_round: Now = None
+        self, area: int, first: int, last: int, now_round: Now = None, after: int = 0
     ) -> list[Delivery]:
-        """All that has reached the store by now for these rounds, both included."""
+        """All that the store has by now for these rounds, both included, after the cursor."""
         barrier = await self._log.barrier()
         days = range(first // ROUNDS_A_SUBJECT, last // ROUNDS_A_SUBJECT + 1)
         subjects = await self._log.subjects(
             _subject(area, "*" if len(days) > 1 else days[0]), barrier
         )
         heads = await self._log.heads([each for each in subjects if _day_of(each) in days], barrier)
-        records = sorted(await self._log.read_whole(heads), key=lambda record: record.cursor)
+        later = (record for record in await self._log.read_whole(heads) if record.cursor > after)
+        records = sorted(later, key=lambda record: record.cursor)
         noted = [
             json.loads(entry.value) for entry in (await self._early.items(f"{area}.*")).values()
         ]

@@ -27,7 +27,7 @@ async def ready(request: Request) -> Alive:
 
 @router.get("/healthz")
 async def healthy(request: Request) -> Alive:
-    """For a monitor: 503 if not ready, if answers or revisions are overdue, or history has a hole."""
+    """For a monitor: 503 if not ready, answers or revisions are overdue, or history has a hole."""
     service: Service = request.app.state.service
     if trouble := await service.progress.recent_trouble():
         raise BusyError(trouble)

@@ -5,6 +5,7 @@ follows from the store at any age, whatever has been late, lost or imported.
 """
 
 import asyncio
+import time
 from collections.abc import Iterable
 
 import numpy as np
@@ -24,7 +25,7 @@ from fieldsum.store.streams import ROUNDS_A_SUBJECT as DAY
 from fieldsum.units import DAY_S
 
 SETTLING_ROUNDS = 12
-"""How long after its end a day is sealed. By then only a base's backlog can add to it."""
+"""How long after its end, and after its latest delivery, a day is first sealed."""
 _MOST_OPEN_DAYS = 3
 """Earlier days that have no file are left to `seal`, and the present does not wait for them."""
 
@@ -39,6 +40,13 @@ class Sealer:
         self._kept_days = int(kept_days * DAY_S / (DAY * self._round_s)) + 1
         self._delivered: dict[int, int] = {}
         """By day: a cursor at or past its last delivery."""
+        self._settles_s: dict[int, float] = {}
+        """By open day, in monotonic seconds."""
+
+    def postpone(self, day: int) -> None:
+        """Keep a day open while it is being added to, or it would be sealed over and over."""
+        delay_s = self._clock.wall_delay_s(self._clock.now_s() + SETTLING_ROUNDS * self._round_s)
+        self._settles_s[day] = time.monotonic() + delay_s
 
     def note(self, days: Iterable[tuple[int, int]]) -> None:
         """Learn of deliveries, each by its day and cursor."""
@@ -59,11 +67,12 @@ class Sealer:
     def due(self) -> list[int]:
         """List the days that are over, and whose file is missing or out of date."""
         files, sites = self._store.history.files[self._area], self._store.site.known
+        now_s = time.monotonic()
+        busy = (day for day, at_s in self._settles_s.items() if at_s > now_s and day not in files)
+        end = min([self._first_unsettled_day(), *busy])
         return [
             day
-            for day in range(
-                min([*self._delivered, *files], default=2**62), self._first_unsettled_day()
-            )
+            for day in range(min([*self._delivered, *files], default=end), end)
             if day not in files
             or files[day].cursor < self._delivered.get(day, 0)
             or files[day].revocation < sites.revocation((day + 1) * DAY - 1)
@@ -96,15 +105,20 @@ class Sealer:
             return to_parquet(columns), [model.basis(round_) for round_ in rounds]
 
         content, bases = await asyncio.to_thread(write)
-        # What answers have seen of a day that had no file is its snapshots.
-        seen = {} if day in listed.files[area] else await self._history.snapshots(area, rounds)
-        changed = [
-            round_
-            for round_, basis in zip(rounds, bases, strict=True)
-            if round_ not in seen or Snapshot.head(seen[round_])["basis"] != basis
-        ]
+        revocation, old = sites.revocation(rounds[-1]), listed.files[area].get(day)
+        if old and old.revocation == revocation:
+            late = self._store.deliveries.between(area, rounds[0], rounds[-1], after=old.cursor)
+            changed = sorted(delivery.round for delivery in await late)
+        else:
+            # What answers have seen of a day that had no file is its snapshots.
+            seen = {} if old else await self._history.snapshots(area, rounds)
+            changed = [
+                round_
+                for round_, basis in zip(rounds, bases, strict=True)
+                if round_ not in seen or Snapshot.head(seen[round_])["basis"] != basis
+            ]
         begins = min((delivery.round for delivery in deliveries), default=rounds[-1])
-        file = DayFile(await listed.add_file(content), cursor, sites.revocation(rounds[-1]), begins)
+        file = DayFile(await listed.add_file(content), cursor, revocation, begins)
         await listed.list_day(Listing(area, day, file, changed[:1] + changed[-1:]))
         if day >= self._kept_days:
             await self._store.fields.discard(f"{area}.{day - self._kept_days}.*")

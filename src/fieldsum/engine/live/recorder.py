@@ -54,6 +54,7 @@ class Recorder:
         self._inputs: deque[Delivery] = deque()
         self._woken, self._advanced = asyncio.Event(), asyncio.Event()
         self._caught_up_s, self._cursor, self._is_outdated = 0.0, 0, False
+        self._first_round = 0
         self._progress: archive.Progress | None = None
 
     def outdate(self) -> None:
@@ -94,7 +95,8 @@ class Recorder:
             store.history.catch_up(),
         )
         sealer.note(days.items())
-        first = sealer.first_open_day() * DAY
+        self._first_round = first = sealer.first_open_day() * DAY
+        sealer.postpone(max([first // DAY, *days]))
         model, delivered = await sealer.inputs(sites, plan, range(first, LAST_ROUND))
         if area in stored and (
             newest := await store.fields.get(archive.snapshot_key(area, stored[area]))
@@ -115,6 +117,8 @@ class Recorder:
     def _take_new(self, delivered: Delivered) -> None:
         self._take(delivered)
         self._sealer.note((each.round // DAY, delivered.cursor) for each in delivered.deliveries)
+        for day in {d.round // DAY for d in delivered.deliveries if d.round >= self._first_round}:
+            self._sealer.postpone(day)
 
     def _take_turn(self, rounds: Rounds) -> tuple[Snapshot | None, float]:
         inputs = self._inputs
