@@ -39,8 +39,8 @@ def suspicion(places: Floats, age: Ints, was_moving: Flags, drowns_alone: bool) 
         near = KDTree(places[:, :2]).query(places[silent, :2], ranks)[1]
         if drowns_alone:
             chance[silent] = np.minimum(BRANCH_CAUSES / _branch_sizes(age, silent, near), 1)
-            deaths = np.count_nonzero((age >= REPAIR_ROUNDS) & (age < REPAIR_ROUNDS + DEATH_ROUNDS))
-            chance[age == 1] = min(deaths / DEATH_ROUNDS / max(np.count_nonzero(age == 1), 1), 1)
+            is_dead = (age >= REPAIR_ROUNDS) & (age < REPAIR_ROUNDS + DEATH_ROUNDS)
+            chance[age == 1] = min(is_dead.sum() / DEATH_ROUNDS / ((age == 1).sum() or 1), 1)
         chance[silent[was_moving[silent] | _is_in_patch(age, silent, near)]] = 1
     return chance
 

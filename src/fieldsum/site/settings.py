@@ -11,8 +11,9 @@ from fieldsum.site.files import read_json
 from fieldsum.site.model import Channel, Radio, Site, SiteError
 from fieldsum.units import HOUR_S
 
-_CHANNEL_KEYS = ("unit", "min", "max", "step", "tolerance", "surge", "surge_s", "sample_mC")
-_CHANNEL_KEYS += ("drowns_alone",)
+_CHANNEL_KEYS = (
+    "unit", "min", "max", "step", "tolerance", "surge", "surge_s", "drowns_alone", "sample_mC",
+)  # fmt: skip
 _RADIO_KEYS = (
     "max_frame_bytes",
     "frame_s",

@@ -207,7 +207,7 @@ def _chances_over(over: Term, lead: Term, noise: Noise) -> tuple[str, str, str]:
 
     def at_end(firm: str, end: str) -> str:
         """A bias may also be a small chance of lying at the end, as for one of a lost branch."""
-        return f"({firm} - {lead.mid}) / nullif({end} - {lead.mid}, 0)"
+        return f"least(abs({firm} - {lead.mid}) / (abs({end} - {lead.mid}) + {SLACK}), 1)"
 
     below, above = at_end(noise.floor, lead.low), at_end(noise.ceiling, lead.high)
     return (
