@@ -80,12 +80,6 @@ passes the map on all three seeds, but 88% of about 40 maps is still short of 95
 
 ## What is not solved
 
-- `slow-drowning` passes on some seeds and fails on others. Its `MAX` is `ok` and wrong until an area has lost three
-  gauges. Suspecting every single death would mend that, but at a year's ordinary wear some gauge has nearly always
-  died in the last three days, so `MAX` would seldom be `ok`.
-- Bounds on means are 1.5 to 2.1 times what would just hold on the reference workloads, but 2.3 on `stale`, 2.6 on
-  `season` and up to 2.9 on small calm worlds. Where many sensors are lost for a few rounds at a time, as in `long-fades`,
-  the allowance for them takes it to 4.3.
 - The default `surge` of 50 tolerances is 2 m of water or 20 points of moisture. It was set by argument: about a dike's
   height, and about saturation. The whole range would degrade any small region in which one gauge drowned.
 

@@ -88,12 +88,13 @@ def drown(plot, gauges, rounds):
         plot.play(np.where(np.isin(np.arange(SENSORS), gauges), 2.4, plot.calm()), gauges, 0.02)
 
 
-@pytest.mark.parametrize("is_one_patch", [False, True])
-def test_gauges_that_drown_unannounced_never_give_an_ok_no_flood(is_one_patch):
+@pytest.mark.parametrize("one_in", [None, 1, 3])
+def test_gauges_that_drown_unannounced_never_give_an_ok_no_flood(one_in):
+    """They are scattered, or are one in so many of a patch. A patch is noticed a round later."""
     plot = Plot([FLOODED])
     plot.rest(60)
-    gauges = plot.nearest(25) if is_one_patch else plot.rng.choice(SENSORS, 25, replace=False)
-    drown(plot, gauges, 1 + is_one_patch)
+    gauges = plot.nearest(25 * one_in)[::one_in] if one_in else plot.rng.choice(SENSORS, 25, False)
+    drown(plot, gauges, 2 if one_in else 1)
     assert share_held(plot, [MEAN, FLOODED, HIGHEST], 40, lambda: drown(plot, gauges, 1)) == 1
     for query in FLOODED, HIGHEST:
         assert "may be under water" in plot.answer(query).reason

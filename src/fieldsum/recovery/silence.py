@@ -21,15 +21,14 @@ PATCH_NEIGHBOURS, RIM_NEIGHBOURS = 5, 32
 """A patch has a sensor that fell silent with all its nearest neighbours, and a wider rim."""
 COHORT_ROUNDS = 6
 """Sensors that fell silent within so many rounds of each other did so together."""
-REPAIR_ROUNDS, BRANCH_CAUSES, FALSE_BRANCH = 8, 2, 0.05
-"""Until the network has had time to route round a relay, neighbours that fell silent in one round
-are taken for its branch, and only so many of them for drowned."""
-DEATH_ROUNDS = 24
-"""The rate of deaths is that of the silences which have outlasted repair by up to so long."""
+BRANCH_CAUSES, FALSE_BRANCH = 2, 0.05
+"""In their second round, close silences are taken for a relay's branch, and so many for drowned."""
+REPAIR_ROUNDS, DEATH_ROUNDS = 8, 24
+"""A silence that outlasts the repair of routes is a death. Their rate is taken over the second."""
 
 
 def suspicion(places: Floats, age: Ints, was_moving: Flags, drowns_alone: bool) -> Floats:
-    """Give each sensor its chance of being in the worst case: 0, 1, or its share in a branch.
+    """Give each sensor its chance of being in the worst case: 0 or 1, unless its silence is new.
 
     `age` is the rounds since each sensor was last heard, or -1 if it never was.
     """
@@ -38,7 +37,8 @@ def suspicion(places: Floats, age: Ints, was_moving: Flags, drowns_alone: bool) 
         ranks = range(1, min(RIM_NEIGHBOURS, len(age)) + 1)
         near = KDTree(places[:, :2]).query(places[silent, :2], ranks)[1]
         if drowns_alone:
-            chance[silent] = np.minimum(BRANCH_CAUSES / _branch_sizes(age, silent, near), 1)
+            branch = silent[_is_in_branch(age, silent, near)]
+            chance[silent], chance[branch] = 1, BRANCH_CAUSES / max(len(branch), BRANCH_CAUSES)
             is_dead = (age >= REPAIR_ROUNDS) & (age < REPAIR_ROUNDS + DEATH_ROUNDS)
             chance[age == 1] = min(is_dead.sum() / DEATH_ROUNDS / ((age == 1).sum() or 1), 1)
         chance[silent[was_moving[silent] | _is_in_patch(age, silent, near)]] = 1
@@ -53,13 +53,8 @@ def _is_in_patch(age: Ints, silent: Ints, near: Ints) -> Flags:
     return np.asarray(is_with[:, 0] & (is_with & is_core[near]).any(axis=1))
 
 
-def _branch_sizes(age: Ints, silent: Ints, near: Ints) -> Ints:
-    """Count, for each of the `silent`, the sensors of its branch, which may be itself alone.
-
-    A branch is those that fell silent in one round, and lie closer together than a Poisson scatter.
-    """
-    own, others = age[silent], near[:, 1:]
-    scattered = others.shape[1] * (np.bincount(own)[own] - 1) / len(age)
-    beside = (age[others] == own[:, None]).sum(axis=1)
-    is_branch = (own < REPAIR_ROUNDS) & (pdtrc(beside - 1, scattered) < FALSE_BRANCH)
-    return np.where(is_branch, np.bincount(own, is_branch)[own], 1)
+def _is_in_branch(age: Ints, silent: Ints, near: Ints) -> Flags:
+    """Test whether each has just missed two rounds, with more neighbours than a scatter would."""
+    is_new, others = age == LEAST_ROUNDS, near[:, 1:]
+    beside, scattered = is_new[others].sum(axis=1), others.shape[1] * (is_new.sum() - 1) / len(age)
+    return np.asarray(is_new[silent] & (beside > 0) & (pdtrc(beside - 1, scattered) < FALSE_BRANCH))

@@ -40,14 +40,6 @@ class Leases:
         entries = await self._table.get_many(names)
         return {name: holder for name, entry in entries.items() if (holder := self._holder(entry))}
 
-    async def mark(self, name: str) -> int:
-        """How far some work has got; 0 if that is not known. Like a lease, it only saves effort."""
-        entry = await self._table.get(name)
-        return int(entry.value) if entry else 0
-
-    async def set_mark(self, name: str, mark: int) -> None:
-        await self._table.put(name, b"%d" % mark)
-
     def _holder(self, entry: Entry) -> str | None:
         now_s = time.monotonic()
         version, since_s = self._first_seen.get(entry.key, (0, now_s))
