@@ -16,9 +16,7 @@ from chaos.schedule import DECK_SIZE, rehearsal, schedule
 
 def main() -> int:
     parser = argparse.ArgumentParser(prog="python -m chaos", description=__doc__)
-    parser.add_argument(
-        "seeds", nargs="*", type=int, default=[1], help="each needs two or three cores"
-    )
+    parser.add_argument("seeds", nargs="*", type=int, default=[1], help="each needs six idle cores")
     parser.add_argument("--faults", type=int, default=DECK_SIZE, help="for each seed")
     parser.add_argument(
         "--drill", action="store_true", help="rehearse an operator's chores, on five members"

@@ -179,11 +179,6 @@ version of the site was lost or changed, and at least 99.4% of each kind of boun
 
 The long delays follow the worst power cut, while the engine is still catching up without its checkpoints.
 
-`delayed_readings_are_not_lost` assumes that the radio alone moves the number heard by about a tenth. That is no longer
-so: the example's rain changes 18,000 links a round. It also assumes that the simulator keeps time, and in the last run
-that fell four rounds behind, so a power cut struck rounds that the check thought were over. We have not explained every
-such round, and have not changed the check.
-
 `make drill` passed in its last two runs (the second at ee20c61), in about six minutes. Its first runs found a published
 map's note changing with the site, and a repeated save being refused after a change of the site.
 
@@ -203,9 +198,20 @@ In the second run all three clusters stopped together for 50 s, which accounts f
 delays. The third was 16.7 s after an engine was paused. Revisions were up to 70 rounds behind, since the plain
 aggregates took turns with every table.
 
-The last 62 are all tables of seed 3, in its last 35 rounds. They look like revisions that were still owed at the audit,
-but we did not wait to see them come. In the rounds that heard too few, the history has no more than the answers. The
-simulator was up to 14 rounds behind, so faults struck rounds that the check thought were over. We have not traced each.
+## With the third network
+
+We traced the failures above, and those of seed 3 on four cores at 6e7f6ee, which broke four checks.
+
+- **Answers behind the history** were revisions still owed at the audit, while `/healthz` said that all was well. It now fails until they are made.
+- **A day was sealed over and over** while a lagging field still delivered to it, and each time all its answers were worked out again. It now
+  stays open until its deliveries settle, and a later backlog doubts only its own rounds.
+- **The check of delayed readings used the wall clock,** and a field that lags is struck in earlier rounds. It now uses the field's own, with the same
+  limits. Since that can leave fewer rounds to check, each round's answer must also have all that the bases' logs say they journalled.
+- **Rain.** With no fault at all, seed 1's network hears 5,987 sensors in round 53 and 2,913 in round 63. That alone breaks the check's limit of three quarters, which stands.
+
+A seed now needs six cores to itself. With less, the two field hosts wait for each other, and fell up to 100 rounds behind.
+
+RESULTS
 
 ## Run J
 

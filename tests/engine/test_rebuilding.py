@@ -75,6 +75,19 @@ async def test_a_backlog_of_days_reaches_sealed_history_and_the_standing_answers
         for name in "all", "peak":
             await until_whole(idle, name, 3)
         assert await heard(idle, 3) == 120
+    async for _, listing in idle.store.history.follow(0):
+        if listing.day == 0 and listing.file == idle.store.history.files[idle.recording.east][0]:
+            assert set(listing.changed) <= set(range(6)), "the day's other answers stand"
+            break
+
+
+async def test_a_day_is_not_sealed_while_deliveries_still_come_for_it(idle):
+    sealer = Sealer(idle.store, idle.clock, None, idle.recording.west, 1)
+    idle.clock.time_s = LATER_ROUND * ROUND_S
+    sealer.note([(0, 1)])
+    sealer.postpone(1)
+    assert sealer.due() == [0]
+    await until(lambda: sealer.due() == [0, 1])
 
 
 async def test_days_that_no_worker_saw_reach_the_history_and_show_as_a_hole_until_then(idle):
