@@ -101,7 +101,8 @@ class Orders(Forwarder):
         return self.switch is not None
 
     def is_announcing(self) -> bool:
-        return self.switch is not None and self._mac.round < self.switch.round
+        """Return whether it knows of a switch that it has yet to make."""
+        return self.switch is not None and self._switched_round < self.switch.round
 
     def has_just_switched(self) -> bool:
         return self.switch is not None and self.switch.is_fresh(self._mac.round)

@@ -277,7 +277,7 @@ class Sensor:
         header.took_orders = self.orders.took_round == mac.round
         links = self._survey.links_due(routing.route.peak) if members else []
         self._uplink.send(at_us, header, members, list(self._upkeep.reports(links)), is_root)
-        del self.children.reports[: self._uplink.reported]
+        del self.children.reports[: len(self._uplink.reported)]
         if parent is not None and members:
             deadline_us = mac.clock.local_us(self._parent_us(parent, 0)) - LEAD_US
             self._uplink.await_nacks(at_us, parent.guard_us(mac), deadline_us)
@@ -372,6 +372,8 @@ class Sensor:
         if outcome <= frames.REPAIRED:
             self._uplink.membership.acknowledge()
             self._aggregator.set_feedback(feedback)
+        if outcome >= frames.MISSED:
+            self.children.reports.extend(self._uplink.reported)
         if outcome >= frames.MEMBERS_UNKNOWN:
             self._uplink.membership.reset()
         routing.note_outcome(outcome)

@@ -65,6 +65,8 @@ class Updates:
 
     def begin_round(self) -> None:
         self._reaches, self._reach, self._told_hops = {}, _MOST_REACH, self._routing.route.hops
+        if self._is_flooding() and not self._routing.news:
+            self._told_hops = 0
 
     def listen(self) -> None:
         if self._routing.parent is not None:
@@ -85,9 +87,9 @@ class Updates:
         if routing.has_route() and self._aggregator.feedback_is_urgent():
             routing.note_news(_URGENT_COPIES)
         mac.cancel_timer(radio.SEND_UPDATE)
-        if self._is_announcing():
+        if self._is_announcing() and routing.has_route():
             routing.note_news(UPDATE_COPIES if self._announced_round < mac.round - 1 else 1)
-        if routing.news or self._invited_hops() or self._orders.waiting or self._is_crying():
+        if routing.news or self._invited_hops() or self._orders.waiting or self._is_flooding():
             hops = routing.route.hops if self._invited_hops() else self._told_hops
             at_us = mac.clock.local_us(mac.schedule.update_us(mac.node, hops, mac.round)) - LEAD_US
             if at_us >= mac.now_us:
@@ -98,7 +100,7 @@ class Updates:
         is_inviting = self._invited_hops() > 0
         copies = routing.news if self._children.all or routing.has_route() else 0
         first = ESSENTIAL if self._aggregator.feedback() > TOP_SCALE else IMPORTANT
-        copies = max(copies, 1 if self._is_crying() else 0)
+        copies = max(copies, 1 if self._is_flooding() else 0)
         if not (copies or is_inviting):
             orders = self._orders.frame_for(self._children.all)
             frequency = schedule.control_frequency(mac.node, mac.round)
@@ -123,12 +125,13 @@ class Updates:
     def spread_switch(self) -> None:
         """Pass on a switch that it has just heard of: with no route, in the very next step."""
         mac = self._mac
-        if self._is_crying():
+        if self._is_flooding():
             since_us = mac.clock.network_us(mac.now_us) - mac.schedule.step_us(0, mac.round)
             self._told_hops = mac.schedule.whole_steps(since_us)[0] + 1
         self.plan()
 
-    def _is_crying(self) -> bool:
+    def _is_flooding(self) -> bool:
+        """Return whether to pass a switch on with no tree to follow, as early as it can."""
         return self._routing.state == DETACHED and self._is_announcing()
 
     def _is_announcing(self) -> bool:

@@ -36,8 +36,8 @@ class Uplink:
         self._header = Header(0)
         self._members: list[int] = []
         self._reports: list[HealthReport] = []
-        self.reported = 0
-        """How many of the reports the last message held."""
+        self.reported: list[HealthReport] = []
+        """Those that the last message held."""
         self._is_root = False
         self._flags = 0
         """Those of a NACK that the present message already satisfies."""
@@ -109,7 +109,7 @@ class Uplink:
         """Fill as many fragments as the budget allows: members first, and then readings."""
         mac, writer, size = self._mac, BitWriter(), self._chunk_bytes
         self._header.write(writer, mac.round)
-        self.reported = 0
+        self.reported = []
         # The first fragment is scheduled, unless it answers a NACK.
         affordable = max(1, mac.budget.left(mac.now_us) + (0 if self._flags else 1))
         room = 8 * min(mac.schedule.fragments, _MOST_FRAGMENTS, affordable) * size - 1
@@ -140,7 +140,7 @@ class Uplink:
             if spare < 0:
                 break
             writer.extend(report)
-            self.reported += 1
+            self.reported.append(each)
         writer.fixed(0, 1)
 
     def _fit_readings(self, members: list[int], room: int) -> tuple[BitWriter, BitWriter]:
