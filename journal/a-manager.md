@@ -61,6 +61,6 @@ runs. A fresh survey needs neither reports nor orders, and nor does a site with 
 
 ## What is not solved
 
-- Eight or nine rounds pass before the switch, so a site with two bases hears half of its sensors for over an hour.
+- Nine or ten rounds pass before the switch, so a site with two bases hears half of its sensors for over an hour.
 - A deep site with no survey has no tables for its first two days or more. After a second loss there is no table at all.
 - A switch is signed only with the network key, so a stolen sensor can set one off.

@@ -62,7 +62,7 @@ def test_a_base_that_has_lost_only_its_backhaul_keeps_its_sensors():
     manager.hear([News(EAST, 0, False, []), *(News(WEST, r, False, []) for r in range(20))])
     assert manager.direct(plot.site, plot.plan).switch is None
     manager.hear([News(WEST, 20, True, [])])
-    assert manager.direct(plot.site, plot.plan).switch == (0, 1, 23)
+    assert manager.direct(plot.site, plot.plan).switch == (0, 1, 24)
 
 
 def test_a_manager_that_restarts_does_not_order_the_same_switch_again():
@@ -71,7 +71,7 @@ def test_a_manager_that_restarts_does_not_order_the_same_switch_again():
     manager.direct(plot.site, plot.plan)
     manager = Manager.model_validate_json(manager.model_dump_json(exclude={"closed"}))
     manager.hear([News(EAST, 5, False, []), News(WEST, 30, True, [])])
-    assert manager.direct(plot.site, plot.plan).switch == (0, 1, 12)
+    assert manager.direct(plot.site, plot.plan).switch == (0, 1, 13)
 
 
 def test_a_relay_can_neither_forge_an_order_nor_bring_back_an_old_one():
@@ -105,7 +105,7 @@ async def test_the_live_manager_directs_a_base_and_takes_no_news_of_one_from_ano
         for work in talk_to_manager(base, WEST, radio), manage(engine, clock, plot.plan):
             stack.callback(asyncio.create_task(work).cancel)
         await until(lambda: radio.mailbox.directions.switch)
-        assert radio.mailbox.directions.switch == (0, 1, 12)
+        assert radio.mailbox.directions.switch == (0, 1, 13)
         assert Manager.model_validate_json((await store.manager.get("state")).value).lost == {
             EAST: -1
         }

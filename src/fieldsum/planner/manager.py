@@ -20,7 +20,7 @@ from fieldsum.site import Site
 _SILENT_ROUNDS = 3
 """A base is lost once it has missed so many rounds, if its sensors miss it too: a base that has
 only lost its backhaul keeps their readings for later."""
-_NOTICE_ROUNDS = 2
+_NOTICE_ROUNDS = 3
 """For which a switch is announced."""
 _CHANGED_SHARE = 0.2
 """A plan is out of date when this share of the sensors have reported other links."""

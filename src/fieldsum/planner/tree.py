@@ -34,7 +34,6 @@ _SAFE_LENGTH = 0.72
 _SHORT_M = 100.0
 """A link has margin up to this share of the longer sound links' length, or of so many metres."""
 _SWEEPS = 40
-_MOST_PEAK = 9999
 _HEIRS = 2
 """So many bases share the sensors of a lost one."""
 _CROWDING = 1e9
@@ -142,9 +141,7 @@ class Tables:
         is_kept = np.isin(self._home, self._regions[table])
         is_kept[self._site.bases[table]] = False
         tree = plan_tree(self._site, self._links.among(is_kept), self._schedule, self._seed)
-        places = tree.places()
-        is_bearable = max((each.peak for each in places.values()), default=0) <= _MOST_PEAK
-        return (places, tree.roots()) if is_bearable else ({}, {})
+        return tree.places(), tree.roots()
 
 
 def plan_tree(
