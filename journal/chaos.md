@@ -211,7 +211,13 @@ We traced the failures above, and those of seed 3 on four cores at 6e7f6ee, whic
 
 A seed now needs six cores to itself. With less, the two field hosts wait for each other, and fell up to 100 rounds behind.
 
-RESULTS
+**`make chaos` still does not pass.** Each seed ran once, on six cores of a shared machine. In all three, the answers had all that was journalled, and agreed with the history.
+
+| seed | what failed |
+| --- | --- |
+| 1 | three rounds of rain heard 71% of what was heard before |
+| 2 | answers took 16 to 22 s after three single failures, and the audit waited 52 s for `/healthz`, which counts as a read. The field was up to 20 rounds behind |
+| 3 | after the last fault, reads took 31 s and answers 22, and 51 answers were late. The field was 50 rounds behind |
 
 ## Run J
 

@@ -82,6 +82,7 @@ async def test_a_backlog_of_days_reaches_sealed_history_and_the_standing_answers
 
 
 async def test_a_day_is_not_sealed_while_deliveries_still_come_for_it(idle):
+    await idle.store.site.read()
     sealer = Sealer(idle.store, idle.clock, None, idle.recording.west, 1)
     idle.clock.time_s = LATER_ROUND * ROUND_S
     sealer.note([(0, 1)])
