@@ -26,6 +26,8 @@ native.use_if_built()
 
 from fieldsum.node import routing  # noqa: E402
 from fieldsum.planner.install import make_plan  # noqa: E402
+from fieldsum.planner.manager import Manager  # noqa: E402
+from fieldsum.planner.provisioning import schedule_of  # noqa: E402
 from fieldsum.protocol import frames  # noqa: E402
 from fieldsum.sim.memory import collect_garbage_rarely  # noqa: E402
 from fieldsum.sim.network import Network  # noqa: E402
@@ -55,6 +57,10 @@ class Study:
         Station._solve = note_arrivals
         plan = make_plan(self.site, workload.queries)
         self.network = Network(self.site, self.world, plan, first_round=first_round)
+        self.manager, self._planning = (
+            Manager(),
+            (self.site, schedule_of(self.site, plan), plan.seed),
+        )
         self.radios, self.count = self.network.field.radios, self.site.sensor_count
         self.rows, self.charges, self.losses = [], [], []
         self.sends = np.zeros((2, len(SENDS), self.count))
@@ -78,7 +84,9 @@ class Study:
         sensors = self.sensors()
         parents = {n: s.routing.parent.node for n, s in sensors.items() if s.routing.has_route()}
         self.network.run_until((round_ + 0.99) * site.round_s)
-        deliveries, _ = self.network.collect(())
+        deliveries, _, news = self.network.collect(())
+        self.manager.hear(news)
+        self.network.direct(self.manager.direct(*self._planning), ())
         heard = {
             sensor
             for journal in deliveries.values()
@@ -117,6 +125,11 @@ class Study:
         means = pd.DataFrame(self.rows[-rounds:]).mean().drop(["round", "owed", "covered"])
         lost = sum(self.losses[-rounds:], Counter()).most_common(4)
         figures = " ".join(f"{name} {value:.3g}" for name, value in means.items())
+        manager = self.manager
+        figures += (
+            f" reports {len(manager.links)} plans {[each.number for each in manager.versions]}"
+        )
+        figures += f" orders {len(manager.directions.orders)} switch {manager.directions.switch}"
         return f"{self.round:4} {figures} | " + " ".join(f"{c} {n // rounds}" for c, n in lost)
 
     def summary(self):
@@ -225,7 +238,7 @@ class Study:
         kind, mac, spec = frames.kind_of(sent.frame), radio.node.mac, self.site.radio
         if kind != frames.DATA:
             name = {frames.NACK: "nack", frames.BEACON: "beacon"}.get(kind, "join")
-            name = "update" if kind in (frames.UPDATE, frames.INVITATION) else name
+            name = "update" if kind in (frames.UPDATE, frames.INVITATION, frames.ORDERS) else name
         elif mac.signer.unseal(mac.round, mac.node, 0, sent.frame) is None:
             name = "help"
         elif radio.crystal.local_us(sent.start_s) > mac.reserved_us + 1_000_000:

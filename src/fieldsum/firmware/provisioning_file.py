@@ -45,6 +45,7 @@ def encode(provisioning: Provisioning) -> str:
     shared["charges"] = _fields(settings.charges, _CHARGES)
     fields = _fields(provisioning, _SENSOR)
     fields["key"], fields["wire_version"] = provisioning.key.hex(), WIRE_VERSION
+    fields["order"] = provisioning.order.hex()
     fields["settings"], fields["place"] = shared, place and _fields(place, _PLACE)
     return json.dumps(fields)
 
@@ -59,6 +60,7 @@ def decode(text: str) -> Provisioning:
     shared["grids"], shared["charges"] = tuple(grids), Charges(**shared["charges"])
     fields["key"], fields["settings"] = bytes.fromhex(fields["key"]), Settings(**shared)
     fields["place"] = fields["place"] and Place(**fields["place"])
+    fields["order"] = bytes.fromhex(fields["order"])
     return Provisioning(**fields)
 
 

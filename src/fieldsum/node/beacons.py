@@ -8,15 +8,17 @@ from typing import Final
 
 from fieldsum.node import mac as radio
 from fieldsum.node.aggregator import Aggregator
-from fieldsum.node.budget import OPTIONAL, SCHEDULED, USEFUL
+from fieldsum.node.budget import IMPORTANT, OPTIONAL, SCHEDULED, USEFUL
 from fieldsum.node.children import Children
 from fieldsum.node.helping import Helping, helper_hint
 from fieldsum.node.link import STRANGER_GUARD_US
 from fieldsum.node.mac import ANY_FRAME, Mac
 from fieldsum.node.neighbours import MAX_NEIGHBOURS, Neighbour, Neighbours, filter_of
+from fieldsum.node.orders import Orders
 from fieldsum.node.routing import DETACHED, HEAVY_LOAD, Routing
 from fieldsum.node.search import scan_briefly
 from fieldsum.node.selection import Selection
+from fieldsum.node.survey import Survey
 from fieldsum.protocol import frames
 from fieldsum.protocol.frames import Beacon, Status
 from fieldsum.protocol.keys import TAG_BYTES
@@ -59,7 +61,11 @@ class Beacons:
         selection: Selection,
         helping: Helping,
         aggregator: Aggregator,
+        orders: Orders,
+        survey: Survey,
     ) -> None:
+        self._survey = survey
+        self._orders = orders
         self._mac = mac
         self._neighbours = neighbours
         self._children = children
@@ -97,7 +103,7 @@ class Beacons:
         busy = (self._helping.weight() + status.weight) // _WEIGHT_PER_BUSY
         is_spent = not mac.budget.allows(mac.now_us, USEFUL)
         status.busy = frames.MAX_BUSY if is_spent else min(frames.MAX_BUSY, busy)
-        status.feedback = self._aggregator.feedback()
+        status.feedback, status.switch = self._aggregator.feedback(), self._orders.switch
         return status
 
     def discover(self, node: int, is_needed: bool = False) -> Neighbour | None:
@@ -113,7 +119,7 @@ class Beacons:
         A light sensor with few neighbours sends one in every round: a lost neighbour may have
         nobody else to hear.
         """
-        mac, is_extra = self._mac, not has_beacon(self._mac.node, self._mac.round)
+        mac, is_extra = self._mac, not self._is_turn(self._mac.node)
         if not is_extra or (self._routing.load() < HEAVY_LOAD and self._neighbours.are_few()):
             at_us = mac.schedule.beacon_us(mac.node, mac.round, is_extra)
             mac.reserved_us = mac.clock.local_us(at_us)
@@ -122,7 +128,7 @@ class Beacons:
 
     def send(self) -> None:
         mac, routing = self._mac, self._routing
-        if has_beacon(mac.node, mac.round):
+        if self._is_turn(mac.node):
             routing.choose_helpers()
         helpers = routing.helpers if routing.has_route() else []
         send_beacon(mac, self.status(), self._neighbours, helpers, list(self._helping.wards))
@@ -131,16 +137,20 @@ class Beacons:
         """Open this round's windows for beacons, and its scan if it has one."""
         mac, routing, schedule = self._mac, self._routing, self._mac.schedule
         table, frequency = self._neighbours.all, schedule.beacon_frequency(mac.round)
-        if self._scans_left or not routing.has_route():
+        if self._scans_left or not routing.has_route() or self._orders.has_just_switched():
             self._alert_until_round = mac.round + _SCAN_ROUNDS
         needed, sampled = self._needed(), _SAMPLED_BEACONS
         if routing.has_route():
             sampled = sampled * _HALVING_WEIGHT // (_HALVING_WEIGHT + routing.weight() - 1)
-            sampled = len(table) if self.is_alert() or self._selection.is_restless() else sampled
+            sampled = (
+                len(table)
+                if self.is_alert() or self._selection.is_restless() or self._survey.is_measuring()
+                else sampled
+            )
         credit_us = min(self._credit_us + self.listening_budget_us(), _MOST_CREDIT_US)
         self._credit_us = credit_us if routing.state == DETACHED else 0
         for each in [table[node] for node in sorted(table)]:
-            if has_beacon(each.node, mac.round) or each.is_base():
+            if self._is_turn(each.node) or each.is_base():
                 is_drawn = choice(each.node + mac.node, mac.round, _SAMPLE, len(table)) < sampled
                 each.is_due = is_drawn or each.node in needed or each.status is None
                 guard_us = each.guard_us(mac)
@@ -183,11 +193,14 @@ class Beacons:
             for each in self._neighbours.all.values():
                 each.recruits = max(0, each.recruits - 1)
 
+    def _is_turn(self, node: int) -> bool:
+        return has_beacon(node, self._mac.round) or self._orders.has_just_switched()
+
     def _kept(self) -> list[int]:
         """Return the neighbours that must stay in the table."""
         parent, nodes = self._routing.parent, [child.node for child in self._children.all]
         nodes += [self._selection.watched, parent.node if parent else -1]
-        return nodes + self._routing.helpers + list(self._helping.wards)
+        return nodes + self._routing.helpers + list(self._helping.wards) + self._orders.parents
 
     def _needed(self) -> list[int]:
         """Return the neighbours whose beacon it must hear in this round."""
@@ -218,6 +231,8 @@ def send_beacon(
     frequency, reserve = mac.schedule.beacon_frequency(mac.round), SCHEDULED
     if beacon.is_extra():
         frequency, reserve = RENDEZVOUS, OPTIONAL
+    elif not (mac.is_base or has_beacon(mac.node, mac.round)):
+        reserve = IMPORTANT
     mac.send(frequency, frames.BEACON, body, mac.now_us + LEAD_US, reserve)
 
 

@@ -40,6 +40,7 @@ class Child(Inbound):
 
         # Of this round.
         self.outcome = frames.MISSED
+        self.took_orders = False
         self.next_slot = 0
         self.next_frequency = 0
         self.nacks = 0
@@ -192,6 +193,7 @@ class Children:
         if frames.decode_fragment(frame)[0] == 0:
             header = frames.read_header(BitReader(frame[1:]), mac.round)
             child.next_slot, child.next_frequency = header.next_slot, header.next_frequency
+            child.took_orders = header.took_orders
         if message is None:
             return
         child.fragments, reader = {}, BitReader(message)
@@ -209,7 +211,7 @@ class Children:
             child.wanted |= frames.WANT_MEMBERS
             return
         members = child.membership.members
-        if members and reader.fixed(1):
+        while members and reader.fixed(1):
             self.reports.append(read_report(reader, members))
         if child.outcome >= frames.MISSED:
             is_repaired = window.attempt != 0 and not child.wanted

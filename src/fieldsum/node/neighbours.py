@@ -9,7 +9,7 @@ Ratios are in 256ths.
 from typing import Final
 
 from fieldsum.node.link import Peer
-from fieldsum.protocol.frames import FILTER_BITS, FREQUENCY_BITS, Status
+from fieldsum.protocol.frames import ANY_ROOT, FILTER_BITS, FREQUENCY_BITS, MAX_HOPS, Status
 from fieldsum.protocol.schedule import BEACON_ROUNDS, mix
 
 ONE: Final = 256
@@ -131,6 +131,9 @@ class Neighbour(Peer):
         )
         return (3 * min(inbound, outbound) + max(inbound, outbound)) // 4
 
+    def has_margin(self) -> bool:
+        return self.snr > _DB * (_EDGE_DB + 1)
+
     def lists(self, bits: list[int]) -> bool:
         """Return whether it says that it hears the node with these bits well."""
         return self.filters[0] & bits[0] != 0 and self.filters[1] & bits[1] != 0
@@ -209,6 +212,14 @@ class Neighbours:
             if each.status and not each.misses
         ]
         return found.count(has_route)
+
+    def have_lost_a_base(self, round_: int) -> bool:
+        """Return whether a neighbour has just said that its base itself may be gone."""
+        for each in self.all.values():
+            route = each.status.route if each.status and each.heard_round == round_ else None
+            if route and not route.exists() and route.root == ANY_ROOT and route.hops < MAX_HOPS:
+                return True
+        return False
 
     def are_few(self) -> bool:
         return len(self.good()) < _FEW

@@ -11,12 +11,12 @@ from typing import Final
 from fieldsum.node import objective
 from fieldsum.node.budget import ESSENTIAL, IMPORTANT, OPTIONAL, USEFUL
 from fieldsum.node.children import Children
-from fieldsum.node.link import first_frequency
+from fieldsum.node.link import STRANGER_GUARD_US, first_frequency
 from fieldsum.node.mac import Mac
 from fieldsum.node.neighbours import Frequencies, Neighbour, Neighbours
 from fieldsum.node.objective import HOP
 from fieldsum.protocol import frames
-from fieldsum.protocol.frames import MAX_AGE, MAX_HOPS, NO_ROUTE, Route, Status
+from fieldsum.protocol.frames import ANY_ROOT, MAX_AGE, MAX_HOPS, NO_ROUTE, Route, Status
 from fieldsum.protocol.schedule import LAST_SLOT, UPDATE_COPIES, choice, has_beacon, hint
 from fieldsum.protocol.settings import Place
 
@@ -51,13 +51,11 @@ _ASK_FOR_ACK: Final = 2
 _PROBE: Final = 3
 _LEAVE: Final = 6
 _GIVE_UP: Final = 12
-_BASE_ROUNDS: Final = 5
+_BASE_ROUNDS: Final = 3
 """A silent base has so long to come back, before its tree is given up."""
 _MOST_UNHEARD: Final = 4
 """A parent that is there is left only when it has missed so many messages in a row."""
 
-ANY_ROOT: Final = 0
-"""In a lost route: the base itself may be gone."""
 HEAVY_LOAD: Final = 8
 """From this load, a lost round costs more than the frames that would prevent it."""
 USUAL_CHILDREN: Final = 3
@@ -207,6 +205,21 @@ class Routing:
         self.handle(ROUTE_CONFIRMED)
         self.changed_round, self.news, self.is_inviting = round_ + SETTLING_ROUNDS, 0, False
         self._update_route()
+
+    def switch_to(self, place: Place) -> None:
+        """Take a place in another tree, as the new parent and children do in the same round."""
+        self._children.clear()
+        self.frequency, self.next_slot = first_frequency(self._mac.node), 0
+        self._frequencies = Frequencies(self._mac.settings.frequencies)
+        self._wished_round, self.route.peak = -_WISH_ROUNDS, 0
+        for each in self._neighbours.all.values():
+            each.is_recruited, each.recruits, each.frequency = False, 0, first_frequency(each.node)
+        self.install(place)
+        self.note_acknowledged()
+        for child in self._children.all:
+            child.error_us = STRANGER_GUARD_US
+        self.changed_round = self._mac.round
+        self.choose_helpers()
 
     def adopt(self, parent: Neighbour, asked_slot: int) -> None:
         """Take the parent that has just accepted a join request for this slot."""

@@ -12,9 +12,11 @@ from fieldsum.node.helping import Helping
 from fieldsum.node.joining import Joining, read_request
 from fieldsum.node.mac import Mac, Window
 from fieldsum.node.neighbours import Neighbour, Neighbours
+from fieldsum.node.orders import Orders
 from fieldsum.node.routing import Routing
 from fieldsum.node.search import Search, answer_solicitation
 from fieldsum.node.selection import Selection
+from fieldsum.node.survey import Survey
 from fieldsum.node.updates import Updates
 from fieldsum.node.upkeep import Upkeep
 from fieldsum.node.uplink import Uplink
@@ -25,6 +27,7 @@ from fieldsum.protocol.hardware import Board, Step
 from fieldsum.protocol.schedule import BASE_COPIES, LEAD_US, NACKS, UPDATE_COPIES
 from fieldsum.protocol.settings import Place, Provisioning
 
+_OUTWARD: Final = (frames.UPDATE, frames.INVITATION, frames.ORDERS)
 _CONFIRM_ROUNDS: Final = 8
 """The time came from one frame, which may have been a recording, until a later one agrees."""
 _NEVER: Final = 1 << 29
@@ -46,17 +49,19 @@ class Sensor:
         self.children = children = Children(mac, self._add_child)
         self.routing = routing = Routing(mac, neighbours, children)
         self.helping = helping = Helping(mac, neighbours)
+        self.orders = orders = Orders(mac, children, provisioning.key, provisioning.order)
+        self._survey = Survey(mac, neighbours)
         self._uplink = Uplink(mac, aggregator)
         self._selection = selection = Selection(mac, neighbours, children, routing)
         self._beacons = beacons = Beacons(
-            mac, neighbours, children, routing, selection, helping, aggregator
+            mac, neighbours, children, routing, selection, helping, aggregator, orders, self._survey
         )
         self._joining = joining = Joining(mac, neighbours, children, routing, selection, beacons)
         self._updates = Updates(
-            mac, neighbours, children, routing, selection, beacons, joining, aggregator
+            mac, neighbours, children, routing, selection, beacons, joining, aggregator, orders
         )
         self._search = Search(mac)
-        self._upkeep = Upkeep(mac, board, neighbours, children, routing, helping)
+        self._upkeep = Upkeep(mac, board, neighbours, children, routing, helping, orders)
         self._probes_uc = 0
         """Spent in this round."""
         self._awaited = 0
@@ -162,6 +167,7 @@ class Sensor:
 
     def _take_place(self, place: Place) -> None:
         self._place = None
+        self._survey.assume(place.neighbours)
         for node, percent in place.neighbours:
             neighbour = self._beacons.discover(node)
             if neighbour is not None:
@@ -196,6 +202,8 @@ class Sensor:
         )
         if round_ % every == 0:
             self._aggregator.begin(round_ // every)
+        self.orders.settle()
+        self._switch_if_due()
         routing.begin_round()
         self._selection.begin_round()
         self._updates.begin_round()
@@ -204,7 +212,18 @@ class Sensor:
         mac.set_timer(mac.clock.local_us(start_us + schedule.joins_us) - LEAD_US, radio.JOINS_OVER)
         mac.set_timer(mac.clock.local_us(start_us + schedule.control_us), radio.DATA_PHASE)
 
+    def _switch_if_due(self) -> None:
+        place = self.orders.due_place()
+        parent = None if place is None else self._beacons.discover(place.parent, True)
+        if place is not None and parent is not None:
+            parent.error_us = link.STRANGER_GUARD_US
+            self.helping.wards = {}
+            self.routing.switch_to(place)
+            self._uplink.membership.reset()
+            self._aggregator.note_new_parent()
+
     def _begin_data_phase(self) -> None:
+        self._switch_if_due()
         mac, routing, parent = self.mac, self.routing, self.routing.parent
         self._upkeep.read_thermometer()
         self._beacons.end()
@@ -256,7 +275,10 @@ class Sensor:
                 header.acks.append(frames.sensor_ack(child.node, mac.round, child.outcome))
             routing.note_told(False, False)
         is_root = parent is not None and parent.is_base()
-        self._uplink.send(at_us, header, members, self._upkeep.next_report(), is_root)
+        header.took_orders = self.orders.took_round == mac.round
+        links = self._survey.links_due(routing.route.peak) if members else []
+        self._uplink.send(at_us, header, members, list(self._upkeep.reports(links)), is_root)
+        del self.children.reports[: self._uplink.reported]
         if parent is not None and members:
             deadline_us = mac.clock.local_us(self._parent_us(parent, 0)) - LEAD_US
             self._uplink.await_nacks(at_us, parent.guard_us(mac), deadline_us)
@@ -279,7 +301,7 @@ class Sensor:
         elif purpose in (radio.NACK_FOR_ME, radio.NACK_FOR_WARD):
             is_awaited, context = kind == frames.NACK, link.nack_context(window.attempt)
         elif purpose == radio.UPDATE:
-            is_awaited, context = kind in (frames.UPDATE, frames.INVITATION), frames.UPDATE
+            is_awaited, context = kind in _OUTWARD, frames.UPDATE
         else:
             is_awaited, context = purpose == radio.JOIN_ANSWER and kind == frames.ANSWER, kind
         body = mac.signer.unseal(mac.round, peer, context, frame) if is_awaited else None
@@ -293,6 +315,8 @@ class Sensor:
             self._hear_parent(window, started_us, body)
         elif kind == frames.NACK:
             self._hear_nack(window, started_us, body)
+        elif kind == frames.ORDERS:
+            self._hear_orders(peer, body)
         else:
             self._hear_status(window, started_us, body)
         return True
@@ -302,6 +326,12 @@ class Sensor:
         if request is not None:
             self._beacons.discover(request.sender, True)
             self.helping.consider(request, link.STRANGER_GUARD_US)
+
+    def _hear_orders(self, sender: int, body: bytes) -> None:
+        parent = self.routing.parent
+        if parent is not None and parent.node == sender:
+            self._upkeep.owes_report = self.orders.hear(body) or self._upkeep.owes_report
+            self._updates.plan()
 
     def _hear_nack(self, window: Window, started_us: int, body: bytes) -> None:
         flags, held = frames.decode_nack(body)
@@ -399,6 +429,8 @@ class Sensor:
         )
         if late_us is not None:
             self._note_time(neighbour, late_us)
+        if self.orders.note_switch(status.switch):
+            self._updates.spread_switch()
         self.children.note_status(neighbour.node, status)
         if neighbour is self.routing.parent:
             self._aggregator.set_feedback(status.feedback)

@@ -17,6 +17,7 @@ from fieldsum.node.joining import Joining
 from fieldsum.node.link import stranger_guard_us
 from fieldsum.node.mac import Mac
 from fieldsum.node.neighbours import Neighbour, Neighbours
+from fieldsum.node.orders import Orders
 from fieldsum.node.routing import DETACHED, HEAVY_LOAD, Routing
 from fieldsum.node.selection import Selection
 from fieldsum.protocol import frames
@@ -42,7 +43,9 @@ class Updates:
         beacons: Beacons,
         joining: Joining,
         aggregator: Aggregator,
+        orders: Orders,
     ) -> None:
+        self._orders = orders
         self._mac = mac
         self._neighbours = neighbours
         self._children = children
@@ -54,6 +57,8 @@ class Updates:
         self._reaches: dict[int, int] = {}
         """Of each invitation that it has heard in this step."""
         self._reach = 0
+        self._announced_round = -1
+        self._is_untold = False
         self._told_hops = 0
         """The depth at which the children listen for its update."""
 
@@ -79,7 +84,9 @@ class Updates:
         if routing.load() > 2 * HEAVY_LOAD and self._aggregator.feedback_is_urgent():
             routing.note_news()
         mac.cancel_timer(radio.SEND_UPDATE)
-        if routing.news or self._invited_hops():
+        if self._is_announcing():
+            routing.note_news(UPDATE_COPIES)
+        if routing.news or self._invited_hops() or self._orders.waiting or self._is_crying():
             hops = routing.route.hops if self._invited_hops() else self._told_hops
             at_us = mac.clock.local_us(mac.schedule.update_us(mac.node, hops, mac.round)) - LEAD_US
             if at_us >= mac.now_us:
@@ -89,12 +96,19 @@ class Updates:
         mac, routing, schedule = self._mac, self._routing, self._mac.schedule
         is_inviting = self._invited_hops() > 0
         copies = routing.news if self._children.all or routing.has_route() else 0
+        copies = UPDATE_COPIES if self._is_crying() else copies
+        if not (copies or is_inviting):
+            orders = self._orders.frame_for(self._children.all)
+            frequency = schedule.control_frequency(mac.node, mac.round)
+            if orders is not None:
+                mac.send(frequency, frames.UPDATE, orders, mac.now_us + LEAD_US, USEFUL)
+            return
         body = self._beacons.status().encode(frames.UPDATE, mac.round)
         if is_inviting:
             body = frames.encode_invitation(self._beacons.status(), mac.round, self._invited_hops())
         for copy in range(UPDATE_COPIES if is_inviting else copies):
             frequency = schedule.control_frequency(mac.node, mac.round, copy)
-            if is_inviting and copy:
+            if (is_inviting or self._is_crying()) and copy:
                 frequency = schedule.beacon_frequency(mac.round)
             at_us = mac.now_us + LEAD_US + copy * schedule.reply_us
             mac.send(frequency, frames.UPDATE, body, at_us, USEFUL if copy else IMPORTANT)
@@ -102,6 +116,24 @@ class Updates:
             first_us = schedule.invited_us(mac.node, hops, mac.round)
             self._joining.listen(first_us, INVITED_CELLS, INVITED_CELLS)
         routing.note_told(True, is_inviting)
+        self._announced_round, self._is_untold = mac.round, False
+
+    def spread_switch(self) -> None:
+        """Pass on a switch that it has just heard of: with no route, in the very next step."""
+        mac, self._is_untold = self._mac, True
+        if self._is_crying():
+            since_us = mac.clock.network_us(mac.now_us) - mac.schedule.step_us(0, mac.round)
+            self._told_hops = mac.schedule.whole_steps(since_us)[0] + 1
+        self.plan()
+
+    def _is_crying(self) -> bool:
+        return self._routing.state == DETACHED and self._is_announcing()
+
+    def _is_announcing(self) -> bool:
+        """Return whether to send a switch: once, but a heavy relay in every round before it."""
+        is_heavy = self._routing.load() >= HEAVY_LOAD and self._routing.has_route()
+        is_due = self._announced_round < self._mac.round if is_heavy else self._is_untold
+        return is_due and self._orders.is_announcing()
 
     def note_invitation(self, node: int, step: int, reach: int) -> None:
         mac = self._mac
@@ -150,7 +182,11 @@ class Updates:
 
     def _listen_to_parent(self, parent: Neighbour) -> None:
         mac, schedule = self._mac, self._mac.schedule
-        if parent.status is not None and not parent.is_base():
+        if parent.is_base():
+            at_us = mac.clock.local_us(schedule.orders_us(mac.node, mac.round))
+            frequency = schedule.control_frequency(mac.node, mac.round)
+            mac.expect(radio.UPDATE, parent.node, 0, frequency, at_us, parent.guard_us(mac))
+        if parent.status is not None:
             for copy in range(UPDATE_COPIES):
                 at_us = schedule.update_us(parent.node, parent.status.route.hops, mac.round, copy)
                 frequency = schedule.control_frequency(parent.node, mac.round, copy)

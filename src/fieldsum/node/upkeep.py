@@ -14,6 +14,7 @@ from fieldsum.node.helping import Helping
 from fieldsum.node.link import Peer
 from fieldsum.node.mac import Mac
 from fieldsum.node.neighbours import ONE, Neighbours
+from fieldsum.node.orders import Orders
 from fieldsum.node.routing import Routing
 from fieldsum.protocol.hardware import Board
 from fieldsum.protocol.health import HealthReport
@@ -22,7 +23,7 @@ from fieldsum.protocol.settings import Place
 
 _REPORT_HOURS: Final = 48
 _SAVE_HOURS: Final = 6
-_REPORTS_QUEUED: Final = 4
+_REPORTS_QUEUED: Final = 24
 _VERSION: Final = b"4"
 _CHECK_BYTES: Final = 4
 
@@ -49,6 +50,7 @@ class Upkeep:
         children: Children,
         routing: Routing,
         helping: Helping,
+        orders: Orders,
     ) -> None:
         self._mac = mac
         self._board = board
@@ -63,11 +65,13 @@ class Upkeep:
         mac.clock.bias_ppb, self._used_uc, self._restarts = bias_ppb, 1000 * used_mc, restarts
         self._centidegrees = 2500
         self._rounds_on = 0
-        self._owes_report = False
+        self._orders = orders
+        self.owes_report = False
+        self._was_beside_lost = False
 
     def note_restart(self) -> Place | None:
         """Count a restart, and report it. Return the place that was saved, if any."""
-        self._restarts, self._owes_report = self._restarts + 1, True
+        self._restarts, self.owes_report = self._restarts + 1, True
         self._save()
         if not self._place:
             return None
@@ -130,23 +134,26 @@ class Upkeep:
         if self._rounds_on % self._rounds(_SAVE_HOURS) == 0 and not self._routing.has_route():
             self._save()
 
-    def next_report(self) -> HealthReport | None:
-        """Return the health report to carry in this round: its own, or one from below."""
+    def reports(self, links: list[tuple[int, int]]) -> list[HealthReport]:
+        """Return the health reports that wait to be carried: its own, and those from below."""
         mac, routing, reports = self._mac, self._routing, self._children.reports
         is_turn = (mac.round + mix(mac.node, 0, 1)) % self._rounds(_REPORT_HOURS) == 0
-        self._owes_report = self._owes_report or is_turn
+        self.owes_report = self.owes_report or is_turn
         if routing.parent is None or not routing.has_route():
-            return None
-        if self._owes_report:
-            self._owes_report = False
+            return []
+        is_beside_lost = self._neighbours.have_lost_a_base(mac.round)
+        is_alarmed, self._was_beside_lost = is_beside_lost > self._was_beside_lost, is_beside_lost
+        if self.owes_report or links or is_alarmed:
+            self.owes_report = False
             used_mc, celsius = max(0, self._used_uc // 1000), (self._centidegrees + 50) // 100
             parent, prr = routing.parent.node, routing.parent.quality(self._neighbours.bits)
             etx_tenths = 10 * ONE // max(ONE // 16, min(ONE, prr))
-            reports.append(
-                HealthReport(mac.node, parent, used_mc, celsius, self._restarts, etx_tenths)
-            )
-        del reports[:-_REPORTS_QUEUED]
-        return reports.pop(0) if reports else None
+            report = HealthReport(mac.node, parent, used_mc, celsius, self._restarts, etx_tenths)
+            report.version, report.links = self._orders.version(), links
+            report.is_beside_lost = is_beside_lost
+            reports.append(report)
+        del reports[_REPORTS_QUEUED:]
+        return reports
 
     def _save(self) -> None:
         numbers: list[Any] = [self._mac.clock.bias_ppb, self._used_uc // 1000, self._restarts]

@@ -39,7 +39,9 @@ class Uplink:
         aggregator.sustainable_bits = 8 * (self._chunk_bytes - _HEADER_BYTES)
         self._header = Header(0)
         self._members: list[int] = []
-        self._report: HealthReport | None = None
+        self._reports: list[HealthReport] = []
+        self.reported = 0
+        """How many of the reports the last message held."""
         self._is_root = False
         self._flags = 0
         """Those of a NACK that the present message already satisfies."""
@@ -51,12 +53,17 @@ class Uplink:
         at_us: int,
         header: Header,
         members: list[int],
-        report: HealthReport | None,
+        reports: list[HealthReport],
         is_root: bool,
     ) -> None:
         """Send the round's message. With no `members` it is a header alone."""
         mac = self._mac
-        self._header, self._members, self._report, self._is_root = header, members, report, is_root
+        self._header, self._members, self._reports, self._is_root = (
+            header,
+            members,
+            reports,
+            is_root,
+        )
         self._flags = 0
         self._compose()
         for index in range(len(self._chunks)):
@@ -113,6 +120,7 @@ class Uplink:
         """Fill as many fragments as the budget allows: members first, and then readings."""
         mac, writer, size = self._mac, BitWriter(), self._chunk_bytes
         self._header.write(writer, mac.round)
+        self.reported = 0
         spare = max(0, mac.budget.left(mac.now_us) - _KEPT_FOR_REPAIR) * 3 // 4
         room = 8 * min(mac.schedule.fragments, _MOST_FRAGMENTS, 1 + spare) * size - 1
         if self._members:
@@ -121,17 +129,26 @@ class Uplink:
             members = self.membership.members
             absent, payload = self._fit_readings(members, room - writer.length)
             writer.extend(absent)
-            report = BitWriter()
-            if self._report is not None and self._report.sensor in members:
-                self._report.write(report, members)
             if members:
-                has_room = 0 < report.length <= -(writer.length + 1 + payload.length) % (8 * size)
-                writer.fixed(1 if has_room else 0, 1)
-                if has_room:
-                    writer.extend(report)
+                self._write_reports(writer, members, payload.length + 1)
             writer.extend(payload)
         message = writer.to_bytes()
         self._chunks = [message[at : at + size] for at in range(0, len(message), size)]
+
+    def _write_reports(self, writer: BitWriter, members: list[int], rest: int) -> None:
+        """Write the reports that fit in the last fragment, beside so many more bits."""
+        spare = -(writer.length + rest) % (8 * self._chunk_bytes)
+        for each in self._reports:
+            report = BitWriter()
+            if each.sensor in members:
+                report.fixed(1, 1)
+                each.write(report, members)
+            spare -= report.length
+            if spare < 0:
+                break
+            writer.extend(report)
+            self.reported += 1
+        writer.fixed(0, 1)
 
     def _fit_readings(self, members: list[int], room: int) -> tuple[BitWriter, BitWriter]:
         """Return the absent members and the payload. Each reading left out lengthens the first."""

@@ -11,7 +11,7 @@ from scipy.spatial import KDTree
 from fieldsum.planner.plan import NO_AREA, Plan
 from fieldsum.planner.provisioning import radio_settings
 from fieldsum.planner.quantiser import choose_cell_steps, choose_cuts, exact_channels
-from fieldsum.planner.tree import assign_slots, plan_tree, two_way_links
+from fieldsum.planner.tree import plan_tree, two_way_links
 from fieldsum.protocol.hardware import DUTY_US
 from fieldsum.protocol.schedule import BASE_COPIES, HOUR_US, LAST_SLOT, Schedule
 from fieldsum.protocol.settings import Settings
@@ -35,8 +35,8 @@ def make_plan(site: Site, queries: Iterable[Query] = ()) -> Plan:
     schedule = Schedule(settings)
     if not site.external.issuperset(site.sensors.tolist()):
         _check_round(settings, schedule)
-    parent = plan_tree(site, two_way_links(site), plan.seed)
-    return replace(plan, first_parent=parent, first_slot=assign_slots(parent, site.bases, schedule))
+    tree = plan_tree(site, two_way_links(site), schedule, plan.seed)
+    return replace(plan, first_parent=tree.parent, first_slot=tree.slot)
 
 
 def _check_round(settings: Settings, schedule: Schedule) -> None:

@@ -8,10 +8,10 @@ import numpy as np
 
 from fieldsum.node.neighbours import MAX_NEIGHBOURS
 from fieldsum.planner.plan import NO_AREA, Plan
-from fieldsum.planner.tree import Links, choose_helpers, two_way_links
+from fieldsum.planner.tree import Links, choose_helpers, orders_of, plan_tables, two_way_links
 from fieldsum.protocol.keys import network_key, node_key
 from fieldsum.protocol.payload.grid import Grid
-from fieldsum.protocol.schedule import LONGEST_ROUND_US
+from fieldsum.protocol.schedule import LONGEST_ROUND_US, Schedule
 from fieldsum.protocol.settings import Charges, Place, Provisioning, Settings
 from fieldsum.site import Site
 
@@ -62,6 +62,10 @@ def radio_settings(site: Site, plan: Plan, secret: bytes) -> Settings:
     )
 
 
+def schedule_of(site: Site, plan: Plan) -> Schedule:
+    return Schedule(radio_settings(site, plan, b""))
+
+
 def provision(
     site: Site, plan: Plan, secret: bytes, sensor: int, is_replacement: bool = False
 ) -> Provisioning:
@@ -70,7 +74,8 @@ def provision(
     place = None if is_replacement else _first_place(site, plan, sensor)
     settings = radio_settings(site, plan, secret)
     key, exact = node_key(secret, sensor), int(plan.exact[sensor])
-    return Provisioning(sensor, key, channels, settings, place, exact)
+    order = _first_orders(site, plan).get(sensor, b"") if place else b""
+    return Provisioning(sensor, key, channels, settings, place, exact, order)
 
 
 def base_setup(site: Site, plan: Plan, secret: bytes, base: int) -> BaseSetup:
@@ -126,6 +131,11 @@ def _first_helpers(
         for seat, helper in enumerate(team, 1):
             wards[helper].append((ward, int(plan.first_slot[ward]), seat, 1 + len(team)))
     return helpers, wards
+
+
+@lru_cache(maxsize=1)
+def _first_orders(site: Site, plan: Plan) -> dict[int, bytes]:
+    return orders_of(0, plan_tables(site, _links(site), schedule_of(site, plan), plan.seed))
 
 
 @lru_cache(maxsize=1)

@@ -1,11 +1,12 @@
-"""Plan a first tree from the survey, so that a new network starts balanced.
+"""Plan balanced trees from what is known of the links: the survey, or the sensors' reports.
 
 It minimises the sensors' own objective function (`node/objective.py`), but with the whole view:
 from a shortest-path tree, one sensor at a time takes the parent that lowers the total the most.
-The result is only a start. Sensors correct it by radio, and with no survey they build the same
-kind of tree themselves.
+The result is only a start, which sensors correct by radio.
 """
 
+from collections import defaultdict
+from collections.abc import Collection
 from dataclasses import dataclass
 
 import numba
@@ -19,8 +20,10 @@ from fieldsum.node.neighbours import GOOD_PRR, ONE
 from fieldsum.node.objective import CHILD_WEIGHT
 from fieldsum.node.routing import USUAL_CHILDREN
 from fieldsum.planner.arrays import Ints
-from fieldsum.protocol.frames import MAX_HELPERS, MAX_HOPS, max_roots
+from fieldsum.protocol.frames import MAX_HELPERS, MAX_HOPS, base_hint, max_roots
+from fieldsum.protocol.orders import encode_order
 from fieldsum.protocol.schedule import LAST_SLOT, Schedule
+from fieldsum.protocol.settings import Place
 from fieldsum.site import Site
 
 Floats = NDArray[np.float64]
@@ -28,17 +31,70 @@ Floats = NDArray[np.float64]
 NO_PARENT = -1
 USABLE_PRR = 0.3
 _SWEEPS = 40
+_HEIRS = 2
+"""So many bases share the sensors of a lost one."""
 _CROWDING = 1e9
 """The cost of each child that a parent has no room for."""
 
 
 @dataclass(frozen=True)
 class Links:
-    """Pairs that the survey found in both directions, sorted by `src`, with their PRR."""
+    """Pairs that were found in both directions, sorted by `src`, with their PRR."""
 
     src: Ints
     dst: Ints
     prr: Floats
+
+    @classmethod
+    def of(cls, src: Ints, dst: Ints, prr: Floats) -> "Links":
+        order = np.lexsort((dst, src))
+        return cls(src[order].astype(np.int64), dst[order].astype(np.int64), prr[order])
+
+    def among(self, is_kept: NDArray[np.bool_]) -> "Links":
+        kept = is_kept[self.src] & is_kept[self.dst]
+        return Links(self.src[kept], self.dst[kept], self.prr[kept])
+
+    def without(self, nodes: Collection[int]) -> "Links":
+        return self.among(~np.isin(np.arange(self.src.max(initial=0) + 1), list(nodes)))
+
+
+@dataclass(frozen=True)
+class Tree:
+    parent: Ints
+    slot: Ints
+    """By node. A node that is outside the tree, or too deep in it, has slot -1."""
+
+    def places(self) -> dict[int, Place]:
+        """Return each sensor's place, as far as an order gives it."""
+        places: dict[int, Place] = {}
+        sensors = np.flatnonzero(self.slot > 0)
+        for sensor in sensors[np.argsort(self.slot[sensors])].tolist():
+            parent, slot = int(self.parent[sensor]), int(self.slot[sensor])
+            above = places.get(parent) or Place(0, 0, 0, 0, base_hint(parent), [], [], [], [])
+            above.children.append((sensor, slot, []))
+            places[sensor] = Place(
+                parent, above.slot, slot, above.hops + 1, above.base, [], [], [], []
+            )
+        return places
+
+    def root_of(self) -> Ints:
+        """Return each sensor's root. Any other node is its own."""
+        root = np.where(
+            (self.slot > 0) & (self.slot[self.parent] > 0), self.parent, np.arange(len(self.slot))
+        )
+        for _ in range(MAX_HOPS.bit_length()):
+            root = root[root]
+        return root
+
+    def roots(self) -> dict[int, list[int]]:
+        """Return each base's children."""
+        roots = defaultdict(list)
+        for root in np.unique(self.root_of()[self.slot > 0]).tolist():
+            roots[int(self.parent[root])].append(root)
+        return dict(roots)
+
+    def heaviest(self) -> int:
+        return int(np.bincount(self.root_of()).max())
 
 
 def two_way_links(site: Site) -> Links:
@@ -47,13 +103,39 @@ def two_way_links(site: Site) -> Links:
     forward = csr_array((survey.prr, (survey.src, survey.dst)), shape=shape)
     worse, better = forward.minimum(forward.T), forward.maximum(forward.T)
     both = ((3 * worse + better).multiply(worse >= USABLE_PRR) / 4).tocoo()
-    kept = np.flatnonzero(both.data > 0)
-    kept = kept[np.lexsort((both.col[kept], both.row[kept]))]
-    return Links(both.row[kept].astype(np.int64), both.col[kept].astype(np.int64), both.data[kept])
+    kept = both.data > 0
+    return Links.of(both.row[kept], both.col[kept], both.data[kept])
 
 
-def plan_tree(site: Site, links: Links, seed: int) -> Ints:
-    """Return each node's parent, or `NO_PARENT`."""
+def plan_tables(site: Site, links: Links, schedule: Schedule, seed: int) -> dict[int, Tree]:
+    """Return a tree for the loss of each base. It takes in the sensors of the nearest bases too."""
+    if len(site.bases) < 2 or not len(links.src):
+        return {}
+    count, tables = site.node_count, {}
+    graph = csr_array(
+        (1 / links.prr, (links.src.astype(np.int32), links.dst.astype(np.int32))), (count, count)
+    )
+    home = dijkstra(graph, indices=site.bases, min_only=True, return_predecessors=True)[2]
+    for number, base in enumerate(site.bases):
+        beside = home[links.dst[(home[links.src] == base) & (home[links.dst] != base)]]
+        others, borders = np.unique(beside, return_counts=True)
+        is_kept = np.isin(home, [base, *others[np.argsort(-borders)[:_HEIRS]]])
+        is_kept[base] = False
+        if len(others):
+            tables[number + 1] = plan_tree(site, links.among(is_kept), schedule, seed)
+    return tables
+
+
+def orders_of(version: int, tables: dict[int, Tree]) -> dict[int, bytes]:
+    """Return each sensor's order."""
+    places: dict[int, dict[int, Place]] = defaultdict(dict)
+    for table, tree in tables.items():
+        for sensor, place in tree.places().items():
+            places[sensor][table] = place
+    return {sensor: encode_order(version, each) for sensor, each in places.items()}
+
+
+def plan_tree(site: Site, links: Links, schedule: Schedule, seed: int) -> Tree:
     count, rng = site.node_count, np.random.default_rng(seed)
     is_base, cost = np.isin(np.arange(count), site.bases), _link_costs(count, links)
     outward = (links.dst.astype(np.int32), links.src.astype(np.int32))
@@ -67,11 +149,10 @@ def plan_tree(site: Site, links: Links, seed: int) -> Ints:
         prices = np.cumsum([objective.price(each) for each in range(count + 1)], dtype=float)
         for _ in range(_SWEEPS):
             _improve(parent, rng.permutation(placed), starts, links.dst, cost, room, fees, prices)
-    return parent
+    return Tree(parent, _assign_slots(parent, site.bases, schedule))
 
 
-def assign_slots(parent: Ints, bases: tuple[int, ...], schedule: Schedule) -> Ints:
-    """Return each node's slot, or -1 for one that is outside the tree or too deep in it."""
+def _assign_slots(parent: Ints, bases: tuple[int, ...], schedule: Schedule) -> Ints:
     slot, level = np.full(len(parent), -1), np.array(bases)
     slot[level] = 0
     for _ in range(MAX_HOPS - 1):

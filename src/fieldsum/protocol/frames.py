@@ -8,6 +8,7 @@ from typing import Final
 
 from fieldsum.protocol.bitstream import BitReader, BitWriter, MalformedFrameError, bit_length
 from fieldsum.protocol.keys import TAG_BYTES
+from fieldsum.protocol.orders import Switch, read_switch
 from fieldsum.protocol.schedule import has_beacon, hint
 
 # The first byte. Its low six bits number a data frame's fragments, or hold a NACK's flags.
@@ -21,6 +22,7 @@ SOLICITATION: Final = 0x84
 TIME: Final = 0x85
 ANSWER: Final = 0x86
 RECRUIT: Final = 0x87
+ORDERS: Final = 0x88
 
 # What became of a join request.
 REFUSED: Final = 0
@@ -45,6 +47,8 @@ _COST_BITS: Final = 9
 _COST_STEP: Final = 8
 NO_ROUTE: Final = ((1 << _COST_BITS) - 1) * _COST_STEP
 """The cost of a node that has no route to a base. Every other is less."""
+ANY_ROOT: Final = 0
+"""In a lost route: the base itself may be gone."""
 MAX_HOPS: Final = 63
 MAX_AGE: Final = 127
 MAX_CHILDREN: Final = 7
@@ -146,6 +150,7 @@ class Header:
     def __init__(self, parent_hint: int) -> None:
         self.parent_hint = parent_hint
         self.wants_ack = False
+        self.took_orders = False
         self.next_slot = 0
         self.next_frequency = 0
         """Its slot and frequency from the next round. The slot is 0 if neither changes."""
@@ -159,7 +164,7 @@ class Header:
 
     def write(self, writer: BitWriter, round_: int) -> None:
         writer.fixed(self.parent_hint << 1 | (1 if self.wants_ack else 0), _HINT_BITS + 1)
-        writer.fixed(1 if self.next_slot else 0, 1)
+        writer.fixed((2 if self.took_orders else 0) | (1 if self.next_slot else 0), 2)
         if self.next_slot:
             writer.fixed(self.next_slot, 8)
             writer.fixed(self.next_frequency, FREQUENCY_BITS)
@@ -182,7 +187,7 @@ class Header:
 
 def read_header(reader: BitReader, round_: int) -> Header:
     header = Header(reader.fixed(_HINT_BITS))
-    header.wants_ack = reader.fixed(1) == 1
+    header.wants_ack, header.took_orders = reader.fixed(1) == 1, reader.fixed(1) == 1
     if reader.fixed(1):
         header.next_slot, header.next_frequency = reader.fixed(8), reader.fixed(FREQUENCY_BITS)
     if reader.fixed(1):
@@ -283,6 +288,7 @@ class Status:
         self.has_room = False
         """It would accept another child."""
         self.feedback = 0
+        self.switch: Switch | None = None
 
     def write(self, writer: BitWriter, round_: int) -> None:
         self.route.write(writer, round_)
@@ -291,6 +297,9 @@ class Status:
         writer.golomb(self.parent, _ID_ORDER)
         _write_scaled(writer, self.weight, 2)
         writer.fixed((self.busy << 1 | (1 if self.has_room else 0)) << 6 | self.feedback, 10)
+        writer.fixed(0 if self.switch is None else 1, 1)
+        if self.switch is not None:
+            self.switch.write(writer)
 
     def encode(self, kind: int, round_: int) -> bytes:
         writer = _begin(kind)
@@ -304,6 +313,7 @@ def _read_status(reader: BitReader, round_: int) -> Status:
     status.frequency = frequency
     status.weight, rest = _read_scaled(reader, 2), reader.fixed(10)
     status.busy, status.has_room, status.feedback = rest >> 7, rest & 64 != 0, rest & 63
+    status.switch = read_switch(reader, round_) if reader.fixed(1) else None
     return status
 
 
@@ -334,7 +344,9 @@ class Beacon:
 
     def is_extra(self) -> bool:
         """Return whether a sensor sent it out of its turn, for neighbours that are lost."""
-        return self.status.route.hops > 0 and not has_beacon(self.sender, self.round)
+        switch = self.status.switch
+        is_turn = has_beacon(self.sender, self.round) or (switch and switch.is_fresh(self.round))
+        return self.status.route.hops > 0 and not is_turn
 
     def encode(self, max_bytes: int) -> bytes:
         """Return the body. On a radio with short frames, the last helpers are left out."""

@@ -11,6 +11,10 @@ from fieldsum.protocol.bitstream import (
     zigzag,
 )
 
+MOST_LINKS: Final = 12
+GRADES: Final = (60, 68, 76, 84)
+"""A reported link's PRR in per cent, by its grade. The best also has SNR to spare."""
+_GAP_ORDER: Final = 7
 _CHARGE_BITS: Final = 10
 """The charge is a floating-point number, so that a first day's is as useful as a tenth year's."""
 _MOST_EXPONENT: Final = 20
@@ -28,6 +32,12 @@ class HealthReport:
         self.restarts = restarts
         self.etx_tenths = etx_tenths
         """Of the link to its parent. It is at least 10."""
+        self.is_beside_lost = False
+        """A neighbour has lost its base."""
+        self.version = 0
+        """Of its newest order."""
+        self.links: list[tuple[int, int]] = []
+        """If they have changed: its best neighbours, ascending, each with its grade."""
 
     def write(self, writer: BitWriter, members: list[int]) -> None:
         """Write the report. The sensor must be one of the link's `members`."""
@@ -39,6 +49,14 @@ class HealthReport:
         writer.golomb(zigzag(self.celsius - 15), 4)
         writer.golomb(self.restarts, 0)
         writer.golomb(self.etx_tenths - 10, 2)
+        writer.fixed(1 if self.is_beside_lost else 0, 1)
+        writer.golomb(self.version, 1)
+        writer.golomb(len(self.links), 0)
+        last = 0
+        for node, grade in self.links:
+            writer.golomb(node - last, _GAP_ORDER)
+            writer.fixed(grade, 2)
+            last = node
 
 
 def read_report(reader: BitReader, members: list[int]) -> HealthReport:
@@ -48,4 +66,9 @@ def read_report(reader: BitReader, members: list[int]) -> HealthReport:
     celsius, restarts = unzigzag(reader.golomb(4)) + 15, reader.golomb(0)
     if max(parent, restarts) >= _COUNT_LIMIT:
         raise MalformedFrameError("a health report's parent or count of restarts is too large")
-    return HealthReport(sensor, parent, used_mc, celsius, restarts, reader.golomb(2) + 10)
+    report = HealthReport(sensor, parent, used_mc, celsius, restarts, reader.golomb(2) + 10)
+    report.is_beside_lost, report.version, node = reader.fixed(1) == 1, reader.golomb(1), 0
+    for _ in range(min(MOST_LINKS, reader.golomb(0))):
+        node += reader.golomb(_GAP_ORDER)
+        report.links.append((node, reader.fixed(2)))
+    return report

@@ -179,6 +179,10 @@ class Schedule:
         offset_us = mix(node, round_ % self._hour_rounds, _BEACON) % span_us
         return round_ * self.round_us + self.joins_us + offset_us
 
+    def orders_us(self, root: int, round_: int) -> int:
+        """Return when a base sends a root its orders, if there are any."""
+        return self.beacon_us(root + _HINT, round_)
+
     def beacon_frequency(self, round_: int) -> int:
         """Return the frequency of all of a round's beacons, so that one scan hears them all."""
         return round_ // 2 % self._frequencies if round_ % 2 else RENDEZVOUS

@@ -106,6 +106,7 @@ class Provisioning:
         settings: Settings,
         place: Place | None,
         exact: int = 0,
+        order: bytes = b"",
     ) -> None:
         self.sensor = sensor
         self.key = key
@@ -115,3 +116,5 @@ class Provisioning:
         self.place = place
         self.exact = exact
         """A bit for each channel that it carries to the step."""
+        self.order = order
+        """Its place if a base is lost, as planned from the survey: see `orders.py`."""

@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 
 from fieldsum import native
 from fieldsum.errors import FieldsumError
+from fieldsum.planner.manager import Directions
 from fieldsum.planner.plan import Plan
 from fieldsum.sim.memory import collect_garbage_rarely
 from fieldsum.sim.network import Network, Output
@@ -48,15 +49,18 @@ class SplitNetwork:
         for index, pipe in enumerate(self._pipes):
             pipe.send((site, world, plan, owner, index))
 
-    def advance(self, until_s: float, cut_off: Collection[int]) -> Output:
-        output = Output({}, [])
+    def advance(
+        self, until_s: float, cut_off: Collection[int], directions: Directions | None = None
+    ) -> Output:
+        output = Output({}, [], [])
         try:
             for pipe in self._pipes:
-                pipe.send((until_s, cut_off))
+                pipe.send((until_s, cut_off, directions))
             for pipe in self._pipes:
-                deliveries, logs = pipe.recv()
+                deliveries, logs, news = pipe.recv()
                 output.deliveries.update(deliveries)
                 output.logs.extend(logs)
+                output.news.extend(news)
         except (EOFError, OSError):
             raise FieldsumError("one of the replay's processes has died") from None
         return output
@@ -99,7 +103,8 @@ class _Worker:
         while True:
             while self._request is None:
                 self._read(None)
-            (until_s, cut_off), self._request = self._request, None
+            (until_s, cut_off, directions), self._request = self._request, None
+            self._network.direct(directions, cut_off)
             while True:
                 for neighbour, message in self._patch.advance(until_s).items():
                     self._borders[neighbour].send_bytes(message)

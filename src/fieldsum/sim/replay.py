@@ -10,7 +10,9 @@ from pathlib import Path
 from fieldsum.disk import DiskError
 from fieldsum.engine.local import LocalEngine
 from fieldsum.planner.install import make_plan
+from fieldsum.planner.manager import Directions, Manager, News
 from fieldsum.planner.plan import Plan
+from fieldsum.planner.provisioning import schedule_of
 from fieldsum.sim.cores import SplitNetwork
 from fieldsum.sim.network import Network
 from fieldsum.sim.record import RadioRecord
@@ -31,6 +33,8 @@ class Replay:
             else Network(site, world, self.plan)
         )
         self.engine = LocalEngine(site, self.plan, world.rounds)
+        self.manager, self._news = Manager(), list[News]()
+        self._directions: Directions | None = None
         self.radio = RadioRecord(site, world.rounds, world.warmup_rounds)
         self._now_s, self._engine_wake_s = 0.0, self.engine.wake_s
         self._engine_is_down = False
@@ -50,6 +54,8 @@ class Replay:
                     self._engine_wake_s = self.engine.wake_s
             for exchange in range(1, EXCHANGES_PER_ROUND + 1):
                 self._advance((round_ + exchange / EXCHANGES_PER_ROUND) * self._site.round_s)
+                if exchange == EXCHANGES_PER_ROUND * 99 // 100 and not self._engine_is_down:
+                    self._manage()
             on_round(round_)
         if isinstance(self.network, SplitNetwork):
             self.network.close()
@@ -63,11 +69,20 @@ class Replay:
         except OSError as error:
             raise DiskError(folder, error) from None
 
+    def _manage(self) -> None:
+        site, plan = self._site, self.plan
+        self.manager.hear(sorted(self._news))
+        self._news, self._directions = (
+            [],
+            self.manager.direct(site, schedule_of(site, plan), plan.seed),
+        )
+
     def _advance(self, now_s: float) -> None:
         cut_off = {
             base for bases, cut in self._cuts if cut.at_s <= now_s < cut.until_s for base in bases
         }
-        deliveries, logs = self.network.advance(now_s, cut_off)
+        deliveries, logs, news = self.network.advance(now_s, cut_off, self._directions)
+        self._news, self._directions = self._news + news, None
         self.radio.note(logs)
         for base in sorted(deliveries):
             for delivery in deliveries[base]:

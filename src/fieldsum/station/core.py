@@ -9,11 +9,12 @@ from collections.abc import Callable, Iterable
 
 from fieldsum.node import beacons, joining
 from fieldsum.node import mac as radio
-from fieldsum.node.budget import SCHEDULED
+from fieldsum.node.budget import SCHEDULED, USEFUL
 from fieldsum.node.children import Children
 from fieldsum.node.mac import Mac
 from fieldsum.node.neighbours import Neighbours
 from fieldsum.node.search import answer_solicitation
+from fieldsum.planner.manager import News
 from fieldsum.planner.provisioning import BaseSetup
 from fieldsum.protocol import frames
 from fieldsum.protocol.backhaul import Delivery, Health, Readings, split_by_area
@@ -21,9 +22,10 @@ from fieldsum.protocol.bitstream import BitReader, MalformedFrameError
 from fieldsum.protocol.frames import Route, Status
 from fieldsum.protocol.hardware import Step
 from fieldsum.protocol.health import HealthReport
-from fieldsum.protocol.schedule import BASE_COPIES, LEAD_US, has_beacon
+from fieldsum.protocol.schedule import BASE_COPIES, LEAD_US, UPDATE_COPIES, has_beacon
 from fieldsum.station.checkpoints import Checkpoint, Shelf
 from fieldsum.station.decoding import Decoder, Recovered
+from fieldsum.station.exchange import Dispatcher, Mailbox
 from fieldsum.units import MC_PER_MAH
 
 _CLOCK_ERROR_US = 10_000
@@ -31,12 +33,18 @@ _CLOCK_ERROR_US = 10_000
 _MAX_NEIGHBOURS = 512
 _SPARE_ROOTS = 4
 """Places that are kept for sensors with no other parent."""
-_CLOSE_ROUND = -1
-"""A timer of the base's own, beside those in `node/mac.py`."""
+_CLOSE_ROUND, _SEND_ORDERS = -1, -2
+"""Timers of the base's own, beside those in `node/mac.py`."""
 
 
 class Station:
-    def __init__(self, setup: BaseSetup, deliver: Callable[[Delivery], None], shelf: Shelf) -> None:
+    def __init__(
+        self,
+        setup: BaseSetup,
+        deliver: Callable[[Delivery], None],
+        shelf: Shelf,
+        mailbox: Mailbox | None = None,
+    ) -> None:
         """`deliver` must have the delivery on disk when it returns."""
         settings = setup.settings
         self._setup, self._deliver, self._shelf = setup, deliver, shelf
@@ -45,6 +53,8 @@ class Station:
         self._mac = Mac(setup.base, settings, is_base=True)
         self._mac.clock.error_us = _CLOCK_ERROR_US
         self.children = Children(self._mac, self._solve)
+        self._mailbox = mailbox or Mailbox()
+        self._dispatcher = Dispatcher(self._mac, self.children, self._mailbox, setup.key_of)
         self._neighbours = Neighbours(setup.base, _MAX_NEIGHBOURS)
         self._decoder = self._make_decoder()
         self._capacity = frames.max_roots(settings.max_frame_bytes)
@@ -82,6 +92,10 @@ class Station:
                 self.children.send_nack(peer, attempt)
             elif timer == radio.SEND_DATA:
                 self._send_acknowledgements()
+            elif timer == radio.SEND_UPDATE:
+                self._announce()
+            elif timer == _SEND_ORDERS:
+                self._send_orders(peer)
             else:
                 self._close_round()
         return mac.step()
@@ -127,7 +141,12 @@ class Station:
         mac.round = round_
         for neighbour in self._neighbours.all.values():
             neighbour.is_due = has_beacon(neighbour.node, round_)
+        self._dispatcher.begin_round()
+        for child in self.children.all if self._dispatcher.forwarder.waiting else ():
+            if (at_us := schedule.orders_us(child.node, round_) - LEAD_US) >= mac.now_us:
+                mac.set_timer(at_us, _SEND_ORDERS, child.node)
         timers = (
+            (schedule.update_us(mac.node, 0, round_) - LEAD_US, radio.SEND_UPDATE),
             (schedule.beacon_us(mac.node, round_) - LEAD_US, radio.SEND_BEACON),
             (max(mac.now_us, round_ * schedule.round_us + schedule.control_us), radio.DATA_PHASE),
             (self._closes_us(), radio.SEND_DATA),
@@ -136,6 +155,21 @@ class Station:
             if mac.now_us <= at_us <= self._closes_us():
                 mac.set_timer(at_us, timer)
         mac.set_timer((round_ + 1) * schedule.round_us, radio.ROUND_START, round_ + 1)
+
+    def _announce(self) -> None:
+        mac, status = self._mac, self._status()
+        for copy in range(UPDATE_COPIES if status.switch else 0):
+            frequency = mac.schedule.control_frequency(mac.node, mac.round, copy)
+            at_us = mac.now_us + LEAD_US + copy * mac.schedule.reply_us
+            mac.send(
+                frequency, frames.UPDATE, status.encode(frames.UPDATE, mac.round), at_us, SCHEDULED
+            )
+
+    def _send_orders(self, root: int) -> None:
+        mac, child = self._mac, self.children.find(root)
+        if child and (body := self._dispatcher.forwarder.frame_for([child])):
+            frequency = mac.schedule.control_frequency(root, mac.round)
+            mac.send(frequency, frames.UPDATE, body, mac.now_us + LEAD_US, USEFUL)
 
     def _closes_us(self) -> int:
         mac = self._mac
@@ -147,7 +181,7 @@ class Station:
     def _status(self) -> Status:
         node = self._mac.node
         status = Status(Route(0, 0, 0, frames.base_hint(node), 0, self._mac.round), 0, node)
-        status.route.is_calibrated = True
+        status.route.is_calibrated, status.switch = True, self._dispatcher.switch()
         status.has_room = len(self.children.all) < self._capacity - _SPARE_ROOTS
         return status
 
@@ -214,6 +248,10 @@ class Station:
         base, round_ = self._mac.node, self._reading_round()
         self._pass_on(self._decoder.close_round(round_))
         health = [_health(report) for report in self.children.reports]
+        heaviest = max((len(child.membership.members) for child in self.children.all), default=0)
+        reports = [(each.sensor, each.version, each.links) for each in self.children.reports]
+        is_beside_lost = any(each.is_beside_lost for each in self.children.reports)
+        self._mailbox.news.append(News(base, self._mac.round, heaviest, is_beside_lost, reports))
         self.children.reports.clear()
         for delivery in split_by_area(self._setup.area_of, base, round_, (), health):
             self._deliver(delivery)

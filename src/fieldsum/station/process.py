@@ -14,12 +14,14 @@ import structlog
 from fieldsum.config import Config
 from fieldsum.errors import FieldsumError
 from fieldsum.formats import FormatError
+from fieldsum.planner.manager import NEWS, Directions
 from fieldsum.planner.provisioning import BaseSetup
 from fieldsum.protocol.backhaul import Delivery
 from fieldsum.protocol.modem import Modem, ModemError, modem_key
 from fieldsum.site.folder import decode_site
 from fieldsum.station.core import Station
 from fieldsum.station.decoding.solver import compile_kernels
+from fieldsum.station.exchange import Mailbox
 from fieldsum.station.gateway.endpoint import GatewayEndpoint
 from fieldsum.station.installation import Installation, fetch_installation
 from fieldsum.station.journal import Journal, JournalError, journal_path
@@ -63,7 +65,8 @@ class RadioSide(asyncio.DatagramProtocol):
 
     def __init__(self, setup: BaseSetup, journal: Journal, key: bytes) -> None:
         self._setup, self.journal, self._key = setup, journal, key
-        self.round_closed = asyncio.Event()
+        self.round_closed, self.has_news = asyncio.Event(), asyncio.Event()
+        self.mailbox = Mailbox()
         self._station: Station | None = None
         self._modem = Modem(self.make_station, key)
 
@@ -88,13 +91,14 @@ class RadioSide(asyncio.DatagramProtocol):
             self._station.update(setup)
 
     def make_station(self) -> Station:
-        self._station = Station(self._setup, self._deliver, self.journal.checkpoints)
+        self._station = Station(self._setup, self._deliver, self.journal.checkpoints, self.mailbox)
         return self._station
 
     def _deliver(self, delivery: Delivery) -> None:
         self.journal.add(delivery)
         if delivery.closes_round:
             self.round_closed.set()
+            self.has_news.set()
 
 
 async def _run_backhaul(config: Config, base: int, radio: RadioSide, known: Installation) -> None:
@@ -111,9 +115,22 @@ async def _run_backhaul(config: Config, base: int, radio: RadioSide, known: Inst
                     latest.keep(radio.journal)
                     known = latest
 
+    async def follow_manager() -> None:
+        async with aclosing(store.manager.follow("directions", 0)) as entries:
+            async for entry in entries:
+                radio.mailbox.directions = Directions.model_validate_json(entry.value)
+
+    async def send_news() -> None:
+        while await radio.has_news.wait():
+            radio.has_news.clear()
+            await store.news.put(str(base), NEWS.dump_json(list(radio.mailbox.news)))
+
     try:
         await asyncio.gather(
-            forward(store, radio.journal, radio.round_closed), insist(follow_site, JournalError)
+            insist(follow_manager),
+            insist(send_news),
+            forward(store, radio.journal, radio.round_closed),
+            insist(follow_site, JournalError),
         )
     finally:
         await store.close()

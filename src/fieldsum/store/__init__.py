@@ -61,6 +61,7 @@ class Store:
         self.history = HistoryFiles(history)
         self.deliveries = Deliveries(Log(link, "deliveries"), Table(history, "early"))
         self.health = Table(state, "health")
+        self.manager, self.news = Table(state, "manager"), Table(state, "news")
         self.marks = Table(history, "mark")
         self.alerts = Table(accounts, "alert")
         self.alert_events = Table(accounts, "alert-event")

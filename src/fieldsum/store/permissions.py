@@ -70,7 +70,10 @@ RIGHTS = {
         purge=DERIVED_STREAMS,
     ),
     # {id} is the base's own.
-    "base": Rights(read=("ledger",), write=(f"deliveries.v{FORMATS['deliveries']}.{{id}}.>",)),
+    "base": Rights(
+        read=("ledger", "state"),
+        write=(f"deliveries.v{FORMATS['deliveries']}.{{id}}.>", "state.news.{id}"),
+    ),
     "field": Rights(read=("ledger",), write=("rounds.radio.>",)),
     MEMBER: Rights(write=tuple(f"{stream}.barrier" for stream in STREAMS), replace=DERIVED_STREAMS),
 }

@@ -16,6 +16,7 @@ from fieldsum.engine.history.reader import History
 from fieldsum.engine.history.sealing import Sealer
 from fieldsum.engine.live import recorder
 from fieldsum.engine.live.crew import Crew, share
+from fieldsum.engine.live.managing import manage
 from fieldsum.engine.live.publisher import Publisher
 from fieldsum.errors import FieldsumError
 from fieldsum.planner.codec import decode_plan
@@ -96,6 +97,8 @@ class Worker:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(_repeat(record))
             tasks.create_task(_repeat(seal))
+            if area == min(history.areas()):
+                tasks.create_task(_repeat(partial(manage, store, clock, history.plan())))
 
     async def _watch_site(self) -> None:
         async with aclosing(self._store.site.watch()) as versions:
