@@ -20,7 +20,8 @@ from pathlib import Path
 PACKAGE = Path(__file__).parent
 BUILDS = Path(sys.prefix) / "fieldsum-native"
 HOT = {
-    "protocol": "bitstream duty frames hardware health keys membership orders schedule settings payload/*",
+    "protocol": "bitstream duty frames hardware health keys membership orders schedule settings "
+    "payload/*",
     "node": "*",
     "sim": "agenda air board chance crystal field links meter patch radio",
 }

@@ -104,6 +104,7 @@ class Beacons:
         is_spent = not mac.budget.allows(mac.now_us, USEFUL)
         status.busy = frames.MAX_BUSY if is_spent else min(frames.MAX_BUSY, busy)
         status.feedback, status.switch = self._aggregator.feedback(), self._orders.switch
+        status.wants_links = self._survey.is_wanted
         return status
 
     def discover(self, node: int, is_needed: bool = False) -> Neighbour | None:

@@ -429,13 +429,17 @@ class Sensor:
         )
         if late_us is not None:
             self._note_time(neighbour, late_us)
+        self._survey.is_wanted = self._survey.is_wanted or status.wants_links
         if self.orders.note_switch(status.switch):
             self._updates.spread_switch()
         self.children.note_status(neighbour.node, status)
         if neighbour is self.routing.parent:
             self._aggregator.set_feedback(status.feedback)
+            had_route = self.routing.has_route()
             self.routing.follow_parent()
             self._updates.plan()
+            if had_route and not self.routing.has_route():
+                self._updates.listen_for_invitations()
 
     def _note_time(self, neighbour: Neighbour, late_us: int) -> None:
         """Follow the parent's clock or, with no route, that of any neighbour that has one."""

@@ -15,7 +15,7 @@ from fieldsum.protocol.schedule import HOUR_US, mix
 _CHECK_HOURS: Final = 168
 _FIRST_CHECK_ROUNDS: Final = 18
 _MEASURING_ROUNDS: Final = 12
-_REPORTS_A_ROUND: Final = 3
+_REPORTS_A_ROUND: Final = 4
 """A branch's sensors spread their reports, so that its root has about so many."""
 _POOREST_PRR: Final = GOOD_PRR * 7 // 8
 
@@ -24,6 +24,8 @@ class Survey:
     def __init__(self, mac: Mac, neighbours: Neighbours) -> None:
         self._mac = mac
         self._neighbours = neighbours
+        self.is_wanted = False
+        """A base has asked for reports. One that has no other base to stand in for does not."""
         self._known: list[int] = []
         self._check_in = 1
         self._report_in = 0
@@ -41,7 +43,7 @@ class Survey:
         """Count a round. Return the links to report in it, if any, each with its grade."""
         mac, table, bits = self._mac, self._neighbours.all, self._neighbours.bits
         self._check_in, self._report_in = self._check_in - 1, self._report_in - 1
-        if self._check_in == 0:
+        if self._check_in <= 0 and self.is_wanted:
             self._check_in = _CHECK_HOURS * HOUR_US // mac.schedule.round_us
             prrs = [table[node].inbound() if node in table else 0 for node in self._known]
             if min(prrs or [0]) < GOOD_PRR // 2:

@@ -58,7 +58,6 @@ class Updates:
         """Of each invitation that it has heard in this step."""
         self._reach = 0
         self._announced_round = -1
-        self._is_untold = False
         self._told_hops = 0
         """The depth at which the children listen for its update."""
 
@@ -69,13 +68,14 @@ class Updates:
         if self._routing.parent is not None:
             self._listen_to_parent(self._routing.parent)
         if self._routing.state == DETACHED:
-            self._listen_for_invitations()
+            self.listen_for_invitations()
 
     def keep_to_floor(self) -> None:
         """Have an idle relay send an update, which is shorter than a copy of its message."""
         mac, schedule = self._mac, self._mac.schedule
         next_us = mac.now_us + schedule.round_us + schedule.control_us
-        if self._routing.load() >= HEAVY_LOAD and mac.budget.is_idle(next_us):
+        is_heavy = self._routing.load() >= HEAVY_LOAD and not self._orders.waiting
+        if is_heavy and mac.budget.is_idle(next_us):
             self._routing.note_news()
 
     def plan(self) -> None:
@@ -85,7 +85,7 @@ class Updates:
             routing.note_news()
         mac.cancel_timer(radio.SEND_UPDATE)
         if self._is_announcing():
-            routing.note_news(UPDATE_COPIES)
+            routing.note_news(UPDATE_COPIES if self._announced_round < mac.round - 1 else 1)
         if routing.news or self._invited_hops() or self._orders.waiting or self._is_crying():
             hops = routing.route.hops if self._invited_hops() else self._told_hops
             at_us = mac.clock.local_us(mac.schedule.update_us(mac.node, hops, mac.round)) - LEAD_US
@@ -96,19 +96,19 @@ class Updates:
         mac, routing, schedule = self._mac, self._routing, self._mac.schedule
         is_inviting = self._invited_hops() > 0
         copies = routing.news if self._children.all or routing.has_route() else 0
-        copies = UPDATE_COPIES if self._is_crying() else copies
+        copies = max(copies, 1 if self._is_crying() else 0)
         if not (copies or is_inviting):
             orders = self._orders.frame_for(self._children.all)
             frequency = schedule.control_frequency(mac.node, mac.round)
             if orders is not None:
-                mac.send(frequency, frames.UPDATE, orders, mac.now_us + LEAD_US, USEFUL)
+                mac.send(frequency, frames.UPDATE, orders, mac.now_us + LEAD_US, IMPORTANT)
             return
         body = self._beacons.status().encode(frames.UPDATE, mac.round)
         if is_inviting:
             body = frames.encode_invitation(self._beacons.status(), mac.round, self._invited_hops())
         for copy in range(UPDATE_COPIES if is_inviting else copies):
             frequency = schedule.control_frequency(mac.node, mac.round, copy)
-            if (is_inviting or self._is_crying()) and copy:
+            if is_inviting and copy:
                 frequency = schedule.beacon_frequency(mac.round)
             at_us = mac.now_us + LEAD_US + copy * schedule.reply_us
             mac.send(frequency, frames.UPDATE, body, at_us, USEFUL if copy else IMPORTANT)
@@ -116,11 +116,11 @@ class Updates:
             first_us = schedule.invited_us(mac.node, hops, mac.round)
             self._joining.listen(first_us, INVITED_CELLS, INVITED_CELLS)
         routing.note_told(True, is_inviting)
-        self._announced_round, self._is_untold = mac.round, False
+        self._announced_round = mac.round
 
     def spread_switch(self) -> None:
         """Pass on a switch that it has just heard of: with no route, in the very next step."""
-        mac, self._is_untold = self._mac, True
+        mac = self._mac
         if self._is_crying():
             since_us = mac.clock.network_us(mac.now_us) - mac.schedule.step_us(0, mac.round)
             self._told_hops = mac.schedule.whole_steps(since_us)[0] + 1
@@ -130,10 +130,7 @@ class Updates:
         return self._routing.state == DETACHED and self._is_announcing()
 
     def _is_announcing(self) -> bool:
-        """Return whether to send a switch: once, but a heavy relay in every round before it."""
-        is_heavy = self._routing.load() >= HEAVY_LOAD and self._routing.has_route()
-        is_due = self._announced_round < self._mac.round if is_heavy else self._is_untold
-        return is_due and self._orders.is_announcing()
+        return self._announced_round < self._mac.round and self._orders.is_announcing()
 
     def note_invitation(self, node: int, step: int, reach: int) -> None:
         mac = self._mac
@@ -157,7 +154,7 @@ class Updates:
             return 0
         return min(self._reach, max(1, _MOST_REACH - routing.route.peak // _LOAD_PER_REACH))
 
-    def _listen_for_invitations(self) -> None:
+    def listen_for_invitations(self) -> None:
         """Listen in every step to as many good neighbours as the battery allows.
 
         Wide windows would block each other, so those wait for the second copy of an invitation,

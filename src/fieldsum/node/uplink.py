@@ -4,7 +4,7 @@ from typing import Final
 
 from fieldsum.node import link
 from fieldsum.node.aggregator import Aggregator
-from fieldsum.node.budget import ESSENTIAL, SCHEDULED
+from fieldsum.node.budget import ESSENTIAL, SCHEDULED, USEFUL
 from fieldsum.node.mac import Mac
 from fieldsum.node.routing import HEAVY_LOAD
 from fieldsum.protocol import frames
@@ -21,6 +21,7 @@ _MOST_FRAGMENTS: Final = 4
 """Every fragment must arrive, at every hop, so a longer message is more often lost."""
 _KEPT_FOR_REPAIR: Final = 1
 """Extra messages that are never spent on making a message longer."""
+_BACKLOG: Final = 6
 _HEADER_BYTES: Final = 10
 """About what a heavy relay's header and members take."""
 
@@ -130,14 +131,17 @@ class Uplink:
             absent, payload = self._fit_readings(members, room - writer.length)
             writer.extend(absent)
             if members:
-                self._write_reports(writer, members, payload.length + 1)
+                self._write_reports(writer, members, payload.length + 1, room)
             writer.extend(payload)
         message = writer.to_bytes()
         self._chunks = [message[at : at + size] for at in range(0, len(message), size)]
 
-    def _write_reports(self, writer: BitWriter, members: list[int], rest: int) -> None:
-        """Write the reports that fit in the last fragment, beside so many more bits."""
-        spare = -(writer.length + rest) % (8 * self._chunk_bytes)
+    def _write_reports(self, writer: BitWriter, members: list[int], rest: int, room: int) -> None:
+        """Write the reports that fit beside so many more bits: a backlog gets one more fragment."""
+        mac, used = self._mac, writer.length + rest
+        spare = -used % (8 * self._chunk_bytes)
+        if len(self._reports) >= _BACKLOG and mac.budget.allows(mac.now_us, USEFUL):
+            spare = min(room - used, spare + 8 * self._chunk_bytes)
         for each in self._reports:
             report = BitWriter()
             if each.sensor in members:

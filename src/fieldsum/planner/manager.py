@@ -27,7 +27,7 @@ _CHANGED_SHARE = 0.2
 """A plan is out of date when this share of the sensors have reported other links."""
 _QUIET_ROUNDS, _QUIET_SHARE = 6, 0.01
 """The next is made once fewer than this share have reported in so many rounds."""
-_READY_SHARE = 0.97
+_READY_SHARE = 0.9
 """A plan is used once this share of the sensors have confirmed their orders."""
 _IMBALANCE, _LIGHT_LOAD = 1.4, 150
 """A switch loses readings, so it is made only to relieve a branch that is so much too heavy."""

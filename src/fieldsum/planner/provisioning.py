@@ -28,6 +28,7 @@ class BaseSetup:
     """The id, slot and members of each of its children in the first tree."""
     exact: Sequence[int] = ()
     """See `Plan.exact`."""
+    has_other_bases: bool = False
 
     def exact_of(self, sensor: int) -> int:
         return self.exact[sensor] if sensor < len(self.exact) else 0
@@ -91,6 +92,7 @@ def base_setup(site: Site, plan: Plan, secret: bytes, base: int) -> BaseSetup:
         plan.area_of.tolist(),
         plan.first_children(base),
         plan.exact.tolist(),
+        len(site.bases) > 1,
     )
 
 

@@ -288,6 +288,7 @@ class Status:
         self.has_room = False
         """It would accept another child."""
         self.feedback = 0
+        self.wants_links = False
         self.switch: Switch | None = None
 
     def write(self, writer: BitWriter, round_: int) -> None:
@@ -297,7 +298,7 @@ class Status:
         writer.golomb(self.parent, _ID_ORDER)
         _write_scaled(writer, self.weight, 2)
         writer.fixed((self.busy << 1 | (1 if self.has_room else 0)) << 6 | self.feedback, 10)
-        writer.fixed(0 if self.switch is None else 1, 1)
+        writer.fixed((2 if self.wants_links else 0) | (0 if self.switch is None else 1), 2)
         if self.switch is not None:
             self.switch.write(writer)
 
@@ -313,6 +314,7 @@ def _read_status(reader: BitReader, round_: int) -> Status:
     status.frequency = frequency
     status.weight, rest = _read_scaled(reader, 2), reader.fixed(10)
     status.busy, status.has_room, status.feedback = rest >> 7, rest & 64 != 0, rest & 63
+    status.wants_links = reader.fixed(1) == 1
     status.switch = read_switch(reader, round_) if reader.fixed(1) else None
     return status
 

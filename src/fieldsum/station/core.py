@@ -142,9 +142,9 @@ class Station:
         for neighbour in self._neighbours.all.values():
             neighbour.is_due = has_beacon(neighbour.node, round_)
         self._dispatcher.begin_round()
-        for child in self.children.all if self._dispatcher.forwarder.waiting else ():
-            if (at_us := schedule.orders_us(child.node, round_) - LEAD_US) >= mac.now_us:
-                mac.set_timer(at_us, _SEND_ORDERS, child.node)
+        for root in self._dispatcher.roots_due():
+            if (at_us := schedule.orders_us(root, round_) - LEAD_US) >= mac.now_us:
+                mac.set_timer(at_us, _SEND_ORDERS, root)
         timers = (
             (schedule.update_us(mac.node, 0, round_) - LEAD_US, radio.SEND_UPDATE),
             (schedule.beacon_us(mac.node, round_) - LEAD_US, radio.SEND_BEACON),
@@ -183,6 +183,7 @@ class Station:
         status = Status(Route(0, 0, 0, frames.base_hint(node), 0, self._mac.round), 0, node)
         status.route.is_calibrated, status.switch = True, self._dispatcher.switch()
         status.has_room = len(self.children.all) < self._capacity - _SPARE_ROOTS
+        status.wants_links = self._setup.has_other_bases
         return status
 
     def _hear_beacon(self, frame: bytes, snr_db: int) -> None:

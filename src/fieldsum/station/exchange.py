@@ -12,6 +12,8 @@ from fieldsum.protocol.orders import Switch
 
 _RESEND_ROUNDS = 24
 """An order is sent again if its sensor has not confirmed it in this time."""
+_FRAMES_A_ROUND = 12
+"""About half of what the duty cycle allows."""
 _KEPT_NEWS = 12
 
 
@@ -36,6 +38,16 @@ class Dispatcher:
         """Return the switch to announce."""
         switch = self._mailbox.directions.switch
         return Switch(*switch) if switch and self._mac.round <= switch[2] + LATE_ROUNDS else None
+
+    def roots_due(self) -> list[int]:
+        """Return the roots to send orders to in this round: those for which the most wait."""
+        waiting = self.forwarder.waiting.keys()
+        counts = [
+            (len(waiting & each.membership.members), each.node)
+            for each in self._children.all
+            if waiting
+        ]
+        return [root for count, root in sorted(counts)[-_FRAMES_A_ROUND:] if count]
 
     def begin_round(self) -> None:
         round_, directions, children = self._mac.round, self._mailbox.directions, self._children
