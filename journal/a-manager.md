@@ -43,12 +43,15 @@ once heavy branches no longer collapsed, and the relays had messages to spare:
 About a point of the gain is from giving up a silent base after three rounds and not five. It is now four, since
 three would undo the tree of a base that is off for 25 minutes.
 
+Those runs had four more extras in the floor than were kept. On the delta with one base, a table's branches hold 337 sensors each,
+and in a storm neither way works: both hear 55 to 75% in the five hours after the loss.
+
 ## What it costs
 
 A report is about 25 bytes and an order about 20, once for each plan, along the whole path. A relay for 150 sensors pays
 some 400 mC by our estimate, or three hours of its life. That is nothing over years, but a test of one day counts it as daily: three sites
-that lost no base showed 0.3 to 0.7 years less. After the first day, orders now go three times more slowly than in those
-runs. A fresh survey needs neither reports nor orders, and nor does a site with one base.
+that lost no base showed 0.3 to 0.7 years less. After the first day, orders now go three times more slowly than in
+those runs. A fresh survey needs neither reports nor orders, and nor does a site with one base.
 
 ## Wrong guesses
 
@@ -57,6 +60,8 @@ runs. A fresh survey needs neither reports nor orders, and nor does a site with 
   of the switch. The manager now also waits for word that they are detached.
 - **That new helpers could be recruited as usual.** After a switch everyone recruits at once, in the same cell. All now
   send a beacon in the next two rounds instead.
+- **That a switch would cross the lost base's sensors in two rounds.** They passed it on in the step of their old depth,
+  which is the wrong way round. They now start from the first step, and have three rounds.
 - **That a link listed by one end would do.** A tree needs all of its links, and 3% were poor.
 
 ## What is not solved

@@ -53,9 +53,24 @@ heard on eight hard sites, in the hours after a lost base or a late start. Rows 
 | | |
 | No such moves, and three more extras | 76% |
 | and relays in heavy branches watch other branches' beacons. Kept | 77% |
-| and a move's chance is 70%, not 30%, with no rule for light subtrees. Kept | 78% |
+| and a move's chance is 70%, not 30%, with no rule for light subtrees | 78% |
 | Narrower gaps between slots; faster invitations | 75%; 75% |
 
 Only the budget is well beyond the noise. The rest were kept because together they gained two points again on the next
 payload, and took three rules out: making room, the light subtrees, and a limit on a branch's load when joining.
 [A manager](a-manager.md) for the present tree was tried too, and lost.
+
+**Patience mattered more.** Most heavy moves left a parent that was alive, and had only run out of messages. On four
+planned sites in a storm, one run each:
+
+| | heard on each, % |
+| --- | --- |
+| Leave after 6 missed frames, or 4 unheard messages | 99.2, 93.4, 98.2, 85.5 |
+| After 9, or 6. Kept | 99.3, 97.9, 99.1, 93.5 |
+| As the first, with a chance of 20% for a move by choice | 99.2, 97.0, 98.3, 88.3 |
+| As the first, with a deeper token bucket and a slower start after a restart | 99.4, 94.8, 98.4, 89.0 |
+
+So the chance of a move went back to 30%, and a restarted sensor has five spare tokens and not ten. On six unplanned
+sites the mean heard was 94.4% with the patience alone, and 95.2% with all three. More patience (11, or 10) gave 93.8%,
+no cost for a thin margin 94.5%, and a sixth extra in the floor with half that cost 93.5%. The price is that a dead
+relay's subtree waits about a round longer.

@@ -29,8 +29,8 @@ Deep sites with one base and no survey are still the worst, and take a day or mo
 sensor that is still detached, and listens hard for a route. After a lost base, its sensors have a route in about two
 hours, but by too few branches: `one-base` hears 69%, against a target of 93%.
 
-We have not measured what a plan from the true links would achieve on these sites, so we do not know how much of the
-loss is theirs and how much is ours.
+Those figures are older than [the manager](a-manager.md), whose entry also gives what a plan from the true links achieves.
+The limit on a branch's load when joining has since [been taken out](balancing-the-tree.md#a-second-look).
 
 ## The wrong guess
 

@@ -12,7 +12,7 @@ were whoever happened to overhear, so nobody knew whether a link had any.
 The design note offered two ways: a manager at the base that plans from reported links and sends orders, or sensors that
 choose for themselves. **We built only the second**, with a first tree and its helpers planned from the survey. It needs no
 path down from the base, which is what a lost base takes away. The two were not measured side by side, as they should
-have been, and [the drift in load](balancing-the-tree.md#what-is-not-solved) now argues for the manager.
+have been, and [the drift in load](balancing-the-tree.md#what-is-not-solved) argued for the manager. [It has since been built](a-manager.md), and measured.
 
 ## What was tried
 

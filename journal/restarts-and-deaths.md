@@ -25,7 +25,7 @@ hint, and enters by the same code as the first tree.
 **A silent base keeps its tree for five rounds.** Meanwhile a root moves only to a neighbour that has heard that base since.
 Three rounds would be too few: a base that is off for 25 minutes misses three, and may miss the join requests of the fourth.
 
-**An orphan leaves after six missed frames, and asks up to four neighbours in a round,** in the order of their cells. Of
+**An orphan leaves after six missed frames ([now nine](balancing-the-tree.md#a-second-look)), and asks up to four neighbours in a round,** in the order of their cells. Of
 1,364 such requests, 44% were accepted, 24% were lost, 16% collided with a sibling's, 7% lost their answer, 5% missed
 for the clocks and 3% found no room. With four, about 80% of orphans have a parent in the first round of asking.
 
