@@ -1,5 +1,25 @@
 # An independent check of every promise
 
+## With the manager
+
+At 591362a, the last change to the source, someone who wrote none of it made three live runs: 300 to 400 sensors, two bases,
+three store members, 21 clients and 31 faults. Of 7,246 answers with a figure, 7,245 were in bound. No reading was counted
+twice, and no acknowledged query or published answer was lost or changed. The busiest sensor sent 2.43 times the median's
+messages. **With every engine down, eight rounds were answered 2.5 to 5.4 rounds late.**
+
+A base killed in round 26 led to a switch in round 34, when 96% were heard. Restarting the engines ordered no second one, and
+a base that was only cut off from the store caused none. Not checked: old disks, power loss, plans from reported links, alarms,
+and 6,000 sensors.
+
+| changed test | verdict |
+| --- | --- |
+| chaos, `delayed_readings_are_not_lost` | The same limits, and a stricter comparison with the bases' journals. When the field lags it covers fewer rounds. |
+| a fifth of the gauges die, and means stay narrow | **Looser.** It now holds only for a channel that sets `drowns_alone` to false. By default such deaths degrade the mean. |
+| a branch lost for five rounds degrades nothing | Dropped, rightly: a drowned polder delivers the same. |
+| a base restarts with no checkpoints | Recovery is as strict. Its guard is **weaker**: it takes a late round, and not only a lost one, as proof that checkpoints matter. |
+| a sensor is heard two rounds after a restart | Had been deleted, and is restored. |
+| the payload's harness | **A little kinder**: every node knows its root's load at once, and urgent feedback has no limit of hops. |
+
 ## The third network, and one evaluator
 
 Someone who wrote none of the code recorded 21 clients of a live site (300 sensors, two bases, three store members, two

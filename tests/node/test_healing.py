@@ -73,6 +73,13 @@ def test_a_restarted_relay_has_its_place_and_its_children_again_an_hour_after_it
     plot.check()
 
 
+def test_a_sensor_beside_a_base_is_heard_two_rounds_after_it_restarts():
+    plot = Plot(chain(1))
+    plot.run(HOUR)
+    plot.fault("restart", 0, rounds=0.001)
+    assert plot.run(3)[-1, 0]
+
+
 def test_a_sensor_that_finds_the_time_early_in_a_round_is_heard_in_that_round():
     plot = Plot(chain(1))
     plot.run(HOUR)
