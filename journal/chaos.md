@@ -219,6 +219,10 @@ A seed now needs six cores to itself. With less, the two field hosts wait for ea
 | 2 | answers took 16 to 22 s after three single failures, and the audit waited 52 s for `/healthz`, which counts as a read. The field was up to 20 rounds behind |
 | 3 | after the last fault, reads took 31 s and answers 22, and 51 answers were late. The field was 50 rounds behind |
 
+At 591362a, with the manager, seeds 1 and 2 ran side by side on 13 cores of a busy machine. Nineteen checks held, among them all those
+on lost or changed data. Three broke, and are not traced: service resumed too slowly 14 times (one read took 102 s), 125 answers were
+late, and 51 rounds heard too few sensors.
+
 ## Run J
 
 It differs from run I only in how some bounds are worked out. Both shared the machine, at a load of 20 to 37.
