@@ -221,7 +221,7 @@ A seed now needs six cores to itself. With less, the two field hosts wait for ea
 
 At 591362a, with the manager, seeds 1 and 2 ran side by side on 13 cores of a busy machine. Nineteen checks held, among them all those
 on lost or changed data. Three broke, and are not traced: service resumed too slowly 14 times (one read took 102 s), 125 answers were
-late, and 51 rounds heard too few sensors.
+late, and 51 rounds heard too few sensors. Seed 3 broke the first of those three times, and the last four times.
 
 ## Run J
 
