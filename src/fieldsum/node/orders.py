@@ -125,9 +125,9 @@ class Orders(Forwarder):
         ]
 
     def _place_in(self, switch: Switch) -> Place | None:
-        order, slot_under = self.held.get(switch.version), self._mac.schedule.preferred_slot
+        order, slot_of = self.held.get(switch.version), self._mac.schedule.preferred_slot
         place = orders.decode_order(order).get(switch.table) if order else None
         if place is not None:
-            place.slot = slot_under(self._mac.node, place.parent_slot)
-            place.children = [(c, slot_under(c, place.slot), []) for c, _, _ in place.children]
+            place.slot = slot_of(self._mac.node, place.parent_slot)
+            place.children = [(c, slot_of(c, place.slot), []) for c, _, _ in place.children]
         return place

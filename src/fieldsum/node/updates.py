@@ -31,7 +31,6 @@ _LOAD_PER_REACH: Final = 100
 _MOST_INVITERS: Final = 18
 """A detached sensor listens for invitations from so many neighbours."""
 _WIDE_GUARD_US: Final = 25_000
-_URGENT_COPIES: Final = 2
 
 
 class Updates:
@@ -85,7 +84,7 @@ class Updates:
         mac, routing = self._mac, self._routing
         self.tell_aggregator()
         if routing.has_route() and self._aggregator.feedback_is_urgent():
-            routing.note_news(_URGENT_COPIES)
+            routing.note_news(UPDATE_COPIES)
         mac.cancel_timer(radio.SEND_UPDATE)
         if self._is_announcing() and routing.has_route():
             routing.note_news(UPDATE_COPIES if self._announced_round < mac.round - 1 else 1)

@@ -36,10 +36,8 @@ def make_plan(site: Site, queries: Iterable[Query] = ()) -> Plan:
     if not site.external.issuperset(site.sensors.tolist()):
         _check_round(settings, schedule)
     links = two_way_links(site)
-    tree, roots = (
-        plan_tree(site, links, schedule, plan.seed),
-        Tables(site, links, schedule, plan.seed).roots(),
-    )
+    tree = plan_tree(site, links, schedule, plan.seed)
+    roots = Tables(site, links, schedule, plan.seed).roots()
     return replace(plan, first_parent=tree.parent, first_slot=tree.slot, first_roots=roots)
 
 

@@ -110,11 +110,8 @@ class Tables:
 
     def __init__(self, site: Site, links: Links, schedule: Schedule, seed: int) -> None:
         self._site, self._links, self._schedule, self._seed = site, links, schedule, seed
-        ends, shape = (
-            (links.src.astype(np.int32), links.dst.astype(np.int32)),
-            (site.node_count,) * 2,
-        )
-        graph = csr_array((1 / links.prr, ends), shape)
+        ends = links.src.astype(np.int32), links.dst.astype(np.int32)
+        graph = csr_array((1 / links.prr, ends), (site.node_count, site.node_count))
         self._home = dijkstra(graph, indices=site.bases, min_only=True, return_predecessors=True)[2]
         ours, theirs = self._home[links.src], self._home[links.dst]
         ours, theirs = ours[ours != theirs], theirs[ours != theirs]

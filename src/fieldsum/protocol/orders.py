@@ -11,7 +11,7 @@ from fieldsum.protocol.bitstream import BitReader, BitWriter
 from fieldsum.protocol.keys import Signer
 from fieldsum.protocol.settings import Place
 
-_BEACON_ROUNDS: Final = 2
+_FRESH_ROUNDS: Final = 2
 _PEAK_STEP: Final = 48
 _ID_ORDER: Final = 11
 _ROUND_BITS: Final = 6
@@ -27,7 +27,7 @@ class Switch:
 
     def is_fresh(self, round_: int) -> bool:
         """Return whether all send a beacon in this round, to name their new helpers."""
-        return 0 <= round_ - self.round < _BEACON_ROUNDS
+        return 0 <= round_ - self.round < _FRESH_ROUNDS
 
     def write(self, writer: BitWriter) -> None:
         writer.golomb(self.version, 2)
